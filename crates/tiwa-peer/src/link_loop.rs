@@ -12,10 +12,10 @@ use std::{
 
 use bytes::BytesMut;
 use tiwa_protocol::{
-    link::LinkId,
+    link::{LinkId, LinkPurpose},
     overlay::{
         AssignedLink, CircuitHandle, FailureReason, FrameCodec, FrameError, NeighborMonitor,
-        PACKET_BYTES, Relay, RelayOutput, ReservedCells,
+        PACKET_BYTES, Relay, RelayOutput, ReservedCells, TICK_PHASE_COUNT,
     },
     probe,
     register::IncomingRequest,
@@ -43,6 +43,8 @@ use crate::{
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
 /// Above the time within which QUIC detects a loss.
 const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+/// With fewer padded links a tick's work is short, and further wake-ups would gain little.
+const MAX_SINGLE_PHASE_LINKS: usize = 12;
 /// A guard sends no frames. It polls its entry links twice a tick, within these bounds.
 const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(25)];
 /// A read waits for a poll three times. The shorter interval applies for [`CLIENT_ACTIVITY_DURATION`]
@@ -73,6 +75,8 @@ pub struct LinkLoop {
     member: MemberQueues,
     guard: EntryLinkQueues,
     lead: TickLead,
+    /// Whether the directory assigns this peer only links to exit relays.
+    is_leaf: bool,
     maintenance_at: MonotonicTime,
     packet_buffer: BytesMut,
 }
@@ -81,6 +85,8 @@ pub struct LinkLoop {
 struct PaddedState {
     codec: FrameCodec,
     throttle: FrameThrottle,
+    purpose: LinkPurpose,
+    tick_phase: u32,
 }
 
 impl LinkLoop {
@@ -106,6 +112,7 @@ impl LinkLoop {
             member,
             guard,
             lead: TickLead::default(),
+            is_leaf: false,
             maintenance_at: MonotonicTime::default(),
             packet_buffer: BytesMut::new(),
             context,
@@ -133,14 +140,23 @@ impl LinkLoop {
 
     async fn run_tick(&mut self) {
         let (clock, tick_at) = (self.context.clock, self.relay.get_next_tick_time());
-        self.sleep_until(self.lead.get_start_time(tick_at)).await;
+        let start_at = self.lead.get_start_time(tick_at);
+        self.sleep_until(if self.is_leaf { self.lead.get_request_time(tick_at) } else { start_at })
+            .await;
         let started_at = clock.now();
         let has_backlog = self.process_input(self.lead.get_input_deadline(tick_at, started_at));
+        self.dispatch_requests();
+        let input_duration = clock.now().duration_since(started_at);
+        // It also sleeps without a request, or late wake-ups would show which ticks had one.
+        if self.is_leaf {
+            self.sleep_until(start_at).await;
+        }
         let processed_at = clock.now();
+        self.collect_messages();
         self.prepare_frames(tick_at.max(processed_at));
         self.endpoint.prepare_links(tick_at.max(processed_at));
         let preparation = clock.now().duration_since(processed_at);
-        self.lead.record_tick(processed_at.duration_since(started_at), preparation, has_backlog);
+        self.lead.record_tick(input_duration, preparation, has_backlog);
         self.sleep_until(tick_at).await;
         probe::record_duration(probe::TICK_LAG, clock.now().duration_since(tick_at));
         self.endpoint.send_datagrams();
@@ -158,6 +174,8 @@ impl LinkLoop {
         self.sleep_until(clock.now() + if has_clients { CLIENT_POLL_INTERVAL } else { interval })
             .await;
         self.process_input(clock.now() + interval);
+        self.dispatch_requests();
+        self.collect_messages();
         if clock.now() >= self.relay.get_next_tick_time() {
             self.prepare_frames(clock.now());
         }
@@ -204,6 +222,11 @@ impl LinkLoop {
                 self.context.has_heartbeat.store(true, Ordering::Relaxed);
             }
         }
+        has_backlog
+    }
+
+    /// Passes complete requests to the threads that answer them.
+    fn dispatch_requests(&mut self) {
         for (handle, request) in self.relay.poll_requests() {
             let is_queued = (self.member.issuer_queue.offer_request(handle, &request.message))
                 .unwrap_or_else(|| self.member.requests.try_send((handle, request)).is_ok());
@@ -211,6 +234,10 @@ impl LinkLoop {
                 self.relay.fail_circuit(handle, FailureReason::Overloaded);
             }
         }
+    }
+
+    /// Takes the member's replies and the guard's messages.
+    fn collect_messages(&mut self) {
         // The count is fixed first, so that a fast storage thread cannot prolong the loop.
         for _ in 0..self.member.replies.len() {
             if let Ok((handle, message)) = self.member.replies.try_recv() {
@@ -218,22 +245,22 @@ impl LinkLoop {
             }
         }
         for (link_id, message) in self.guard.take_messages() {
-            self.endpoint.send_message(link_id, message, clock.now());
+            self.endpoint.send_message(link_id, message, self.context.clock.now());
         }
-        has_backlog
     }
 
     fn prepare_frames(&mut self, send_time: MonotonicTime) {
         let can_send = self.endpoint.can_send_frames();
         let get_reserved_cells = |link_id| match self.padded_links.get(&link_id) {
-            Some(PaddedState { codec, throttle }) if can_send && throttle.can_send_frame() => {
+            Some(PaddedState { codec, throttle, .. }) if can_send && throttle.can_send_frame() => {
                 codec.get_reserved_cells()
             }
             _ => ReservedCells { required_count: usize::MAX, repeat_count: 0 },
         };
         let outputs = self.relay.handle_tick(send_time, get_reserved_cells, &mut rand::rng());
         for RelayOutput { link_id, bytes, short_cell_count } in outputs {
-            let Some(PaddedState { codec, throttle }) = self.padded_links.get_mut(&link_id) else {
+            let Some(PaddedState { codec, throttle, .. }) = self.padded_links.get_mut(&link_id)
+            else {
                 self.endpoint.send_message(link_id, bytes, send_time);
                 continue;
             };
@@ -318,14 +345,29 @@ impl LinkLoop {
         }
         if let Some(padding) = padding {
             let throttle = self.closed_throttles.remove(&link).unwrap_or_default();
-            self.padded_links
-                .insert(link_id, PaddedState { codec: FrameCodec::default(), throttle });
+            let (purpose, tick_phase) = (link.purpose, self.select_tick_phase(link.purpose));
+            let state = PaddedState { codec: FrameCodec::default(), throttle, purpose, tick_phase };
+            self.padded_links.insert(link_id, state);
             self.relay.set_padded_link(link_id, padding);
+            self.relay.set_tick_phase(link_id, tick_phase);
         } else if is_guard_link(link) {
             self.guard.push_event(link_id, LinkEvent::Opened(Remote::EntryRelay(link.remote_id)));
         } else {
             self.relay.add_guard_link(link_id);
         }
+    }
+
+    /// A busy relay spreads each class of links over the phases of a tick. Its work then comes in
+    /// short steps, so input that arrives just before a link's tick still joins that frame.
+    fn select_tick_phase(&self, purpose: LinkPurpose) -> u32 {
+        let view = self.view.borrow();
+        let link_count = view.links.iter().filter(|link| link.purpose.is_padded()).count();
+        let phase_count = if link_count > MAX_SINGLE_PHASE_LINKS { TICK_PHASE_COUNT } else { 1 };
+        let count_links = |phase: &u32| {
+            let states = self.padded_links.values();
+            states.filter(|it| (it.purpose, it.tick_phase) == (purpose, *phase)).count()
+        };
+        (0..phase_count).min_by_key(count_links).unwrap_or_default()
     }
 
     fn close_link(&mut self, link_id: LinkId, reason: CloseReason, now: MonotonicTime) {
@@ -395,6 +437,8 @@ impl LinkLoop {
         self.relay.set_link_rate(view.directory.link_rate());
         self.neighbor_monitor.handle_directory(&view.directory, view.get_peer_id());
         self.relay.set_onion_keys(&view.onion_keys);
+        self.is_leaf =
+            view.links.iter().all(|it| it.purpose == LinkPurpose::Leaf && it.is_outgoing);
         self.closed_throttles.retain(|link, _| view.links.contains(link));
         for (link_id, link) in self.links.iter_open_links() {
             if let Some(padding) = view.describe_padding(link) {

@@ -13,6 +13,11 @@ const DEADLINE_MARGIN: Duration = Duration::from_micros(300);
 const LATE_INPUT_DURATION: Duration = Duration::from_millis(20);
 /// A longer duration comes from a pause of the process, which says nothing about the next tick.
 const MAX_SAMPLE: Duration = Duration::from_millis(50);
+/// A peak rises to at most twice its value plus this in one tick, since a single long sample usually
+/// comes from preemption.
+const MAX_PEAK_STEP: Duration = Duration::from_millis(1);
+/// A leaf starts this much earlier, so that the reply to a read can join the next frame.
+const MEMBER_DURATION: Duration = Duration::from_millis(2);
 /// Each tick lowers a peak by one part in this many.
 const DECAY_DIVISOR: u32 = 16;
 
@@ -30,6 +35,11 @@ impl TickLead {
         MonotonicTime(tick_at.0.saturating_sub(lead))
     }
 
+    /// Returns the start time of a leaf, which collects its replies at [`Self::get_start_time`].
+    pub fn get_request_time(&self, tick_at: MonotonicTime) -> MonotonicTime {
+        MonotonicTime(self.get_start_time(tick_at).0.saturating_sub(MEMBER_DURATION))
+    }
+
     pub fn get_input_deadline(&self, tick_at: MonotonicTime, now: MonotonicTime) -> MonotonicTime {
         let deadline =
             MonotonicTime(tick_at.0.saturating_sub(DEADLINE_MARGIN + self.preparation_peak));
@@ -38,7 +48,12 @@ impl TickLead {
 
     /// `has_backlog` means that the input reached its deadline, so it needs more than it took.
     pub fn record_tick(&mut self, input: Duration, preparation: Duration, has_backlog: bool) {
-        let input = if has_backlog { 2 * input.max(self.input_peak) } else { input };
+        let limit_step = |sample: Duration, peak: Duration| sample.min(2 * peak + MAX_PEAK_STEP);
+        let preparation = limit_step(preparation, self.preparation_peak);
+        let input = match has_backlog {
+            true => 2 * input.max(self.input_peak),
+            false => limit_step(input, self.input_peak),
+        };
         for (peak, sample) in
             [(&mut self.input_peak, input), (&mut self.preparation_peak, preparation)]
         {
@@ -64,5 +79,7 @@ mod tests {
         assert_eq!(lead.get_input_deadline(tick_at, create_time(99_000)), create_time(119_000));
         (0..200).for_each(|_| lead.record_tick(Duration::ZERO, Duration::ZERO, false));
         assert!(lead.get_start_time(tick_at) > create_time(98_990));
+        lead.record_tick(Duration::from_millis(30), Duration::from_millis(30), false);
+        assert!(lead.get_start_time(tick_at) > create_time(95_900));
     }
 }

@@ -63,7 +63,7 @@ pub use observer::{CircuitEvent, CircuitObserver};
 pub use onion_layout::{MAX_MESSAGE_BYTES, MIN_REQUEST_BYTES, Onion, ReplyClass, RequestClass};
 pub use originator::{CircuitRequest, Originator};
 pub use packet::PACKET_BYTES;
-pub use padded_link::{CircuitDirection, PaddedLink};
+pub use padded_link::{CircuitDirection, PaddedLink, TICK_PHASE_COUNT};
 pub use path::{Path, PathSelector};
 pub use relay::{CircuitHandle, Relay, RelayOutput};
 pub use reply_schedule::{CircuitShape, ReplySchedule};

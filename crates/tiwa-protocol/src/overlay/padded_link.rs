@@ -42,12 +42,17 @@ impl PaddedLink {
 /// scheduler's delays, while an overloaded peer still has time for its input.
 const MAX_MADE_UP_TICKS: u64 = 2;
 
-/// Expires at each multiple of a period since the clock's origin, so timers whose periods divide
-/// each other share their wake-ups. A late poll does not shift the phase.
+/// A tick has this many evenly spaced phases, at one of which a link sends.
+pub const TICK_PHASE_COUNT: u32 = 4;
+
+/// Expires at its phase of each period since the clock's origin, so timers with the same phase
+/// share their wake-ups. A late poll does not shift the phase.
 #[derive(Clone, Copy, Default)]
 pub(super) struct TickTimer {
     /// `None` until the first poll.
     pub next_tick_at: Option<MonotonicTime>,
+    /// Below [`TICK_PHASE_COUNT`].
+    pub phase: u32,
 }
 
 impl TickTimer {
@@ -57,8 +62,11 @@ impl TickTimer {
         if now < due_at {
             return 0;
         }
-        let tick_index = now.0.as_millis() as u64 / tick_ms;
-        self.next_tick_at = Some(MonotonicTime(Duration::from_millis((tick_index + 1) * tick_ms)));
+        let tick = Duration::from_millis(tick_ms);
+        let advance = tick * (TICK_PHASE_COUNT - self.phase) / TICK_PHASE_COUNT;
+        let tick_index = (now.0 + advance).as_millis() as u64 / tick_ms;
+        let next_time = Duration::from_millis((tick_index + 1) * tick_ms) - advance;
+        self.next_tick_at = Some(MonotonicTime(next_time));
         let missed_count = now.duration_since(due_at).as_millis() as u64 / tick_ms;
         1 + missed_count.min(MAX_MADE_UP_TICKS) as usize
     }
@@ -75,5 +83,16 @@ mod tests {
         let poll_at =
             |time_ms| timer.poll_ticks(rate, MonotonicTime(Duration::from_millis(time_ms)));
         assert_eq!([3, 9, 14, 20, 41, 175, 179, 180].map(poll_at), [1, 0, 1, 1, 2, 3, 0, 1]);
+    }
+
+    #[test]
+    fn phase_delays_every_tick_by_its_share() {
+        let mut timer = TickTimer { next_tick_at: None, phase: 3 };
+        let rate = LinkRate { tick_ms: 10, cells_per_frame: 1 };
+        let times_us = [(); 3].map(|()| {
+            assert_eq!(timer.poll_ticks(rate, timer.next_tick_at.unwrap_or_default()), 1);
+            timer.next_tick_at.unwrap().0.as_micros()
+        });
+        assert_eq!(times_us, [7500, 17_500, 27_500]);
     }
 }

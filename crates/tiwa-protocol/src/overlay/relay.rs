@@ -160,6 +160,15 @@ impl Relay {
         }
     }
 
+    /// Moves a padded link's later ticks to `phase`, which is below [`super::TICK_PHASE_COUNT`].
+    pub fn set_tick_phase(&mut self, link_id: LinkId, phase: u32) {
+        if let Some(Link { output: LinkOutput::Padded { timer, .. }, .. }) =
+            self.links.get_mut(&link_id)
+        {
+            timer.phase = phase;
+        }
+    }
+
     /// Returns when [`Self::handle_tick`] is next due.
     pub fn get_next_tick_time(&self) -> MonotonicTime {
         let times = self.links.values().filter_map(|link| match link.output {
