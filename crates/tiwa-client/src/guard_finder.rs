@@ -72,7 +72,7 @@ impl GuardFinder {
         let try_new_guards =
             async || self.try_guards(&mut self.create_guard_search(failed_guards)).await;
         // After any failure the cause may be a path that drops UDP.
-        let mut tries_quic = failed_guards.is_empty();
+        let mut tries_quic = tiwa_protocol::link::has_switch('q') && failed_guards.is_empty();
         let failure = loop {
             let mut search = self.create_guard_search(failed_guards);
             search.tries_quic = std::mem::take(&mut tries_quic);

@@ -362,7 +362,7 @@ impl LinkLoop {
     fn select_tick_phase(&self, purpose: LinkPurpose) -> u32 {
         let view = self.view.borrow();
         let link_count = view.links.iter().filter(|link| link.purpose.is_padded()).count();
-        let phase_count = if link_count > MAX_SINGLE_PHASE_LINKS { TICK_PHASE_COUNT } else { 1 };
+        let phase_count = if tiwa_protocol::link::has_switch('p') && link_count > MAX_SINGLE_PHASE_LINKS { TICK_PHASE_COUNT } else { 1 };
         let count_links = |phase: &u32| {
             let states = self.padded_links.values();
             states.filter(|it| (it.purpose, it.tick_phase) == (purpose, *phase)).count()
@@ -437,7 +437,7 @@ impl LinkLoop {
         self.relay.set_link_rate(view.directory.link_rate());
         self.neighbor_monitor.handle_directory(&view.directory, view.get_peer_id());
         self.relay.set_onion_keys(&view.onion_keys);
-        self.is_leaf =
+        self.is_leaf = tiwa_protocol::link::has_switch('m') &&
             view.links.iter().all(|it| it.purpose == LinkPurpose::Leaf && it.is_outgoing);
         self.closed_throttles.retain(|link, _| view.links.contains(link));
         for (link_id, link) in self.links.iter_open_links() {

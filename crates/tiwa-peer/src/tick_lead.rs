@@ -48,7 +48,7 @@ impl TickLead {
 
     /// `has_backlog` means that the input reached its deadline, so it needs more than it took.
     pub fn record_tick(&mut self, input: Duration, preparation: Duration, has_backlog: bool) {
-        let limit_step = |sample: Duration, peak: Duration| sample.min(2 * peak + MAX_PEAK_STEP);
+        let limit_step = |sample: Duration, peak: Duration| if tiwa_protocol::link::has_switch('p') { sample.min(2 * peak + MAX_PEAK_STEP) } else { sample };
         let preparation = limit_step(preparation, self.preparation_peak);
         let input = match has_backlog {
             true => 2 * input.max(self.input_peak),

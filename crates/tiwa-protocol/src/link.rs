@@ -95,3 +95,11 @@ impl Hello {
         Self { wire_version: WIRE_VERSION, network_id, purpose }
     }
 }
+
+/// Whether the variable `TIWA_EXPERIMENT` contains the letter `switch`.
+#[allow(clippy::disallowed_methods)]
+pub fn has_switch(switch: char) -> bool {
+    static SWITCHES: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TIWA_EXPERIMENT").unwrap_or_default());
+    SWITCHES.contains(switch)
+}

@@ -99,6 +99,14 @@ impl AssignedLink {
     /// Returns this end's parameters at `level`, or `None` if the link is not padded.
     pub fn describe_padding(self, topology: &Topology, level: LinkRate) -> Option<PaddedLink> {
         let [from_leaf, towards_leaf, core] = topology.shape().compute_rates(level);
+        let [from_leaf, towards_leaf] = [from_leaf, towards_leaf].map(|rate| match crate::link::has_switch('l') {
+            true => LinkRate { tick_ms: 2 * rate.tick_ms, cells_per_frame: 2 * rate.cells_per_frame },
+            false => rate,
+        });
+        let core = match crate::link::has_switch('c') && core.tick_ms % 2 == 0 {
+            true => LinkRate { tick_ms: core.tick_ms / 2, cells_per_frame: core.cells_per_frame.div_ceil(2) },
+            false => core,
+        };
         let (send_rate, receive_rate, circuits) = match self.purpose {
             LinkPurpose::Core => (core, core, CircuitDirection::Both),
             LinkPurpose::Leaf if self.is_outgoing => {
