@@ -100,7 +100,7 @@ pub(super) enum ExtensionRow {
     SeatlessPeer,
     CommitteeException(Vec<PeerId>),
     LinkRateCeiling { link_rate: LinkRate, lowered_ms: u64 },
-    RelayPosition { holder: Option<PeerId> },
+    RelayPosition { holder: Option<PeerId>, since_ms: u64 },
     LeafExits { exits: Exits },
     RelayRefusal { stated_ms: u64 },
     RelayStandby { proven_ms: u64 },

@@ -14,6 +14,11 @@ use super::{
 /// The number of relays to which a leaf is linked.
 pub const EXIT_COUNT: usize = 4;
 
+/// The time in which an epoch reaches a new relay's neighbours, and their handshakes end.
+const LINK_SETUP_MS: u64 = 1000;
+/// Limits how far avoiding new relays narrows the choice of paths.
+const POSITIONS_PER_NEW_RELAY: usize = 3;
+
 /// The positions of a leaf's relays.
 pub(crate) type Exits = [Position; EXIT_COUNT];
 
@@ -57,10 +62,27 @@ impl Directory {
         })
     }
 
+    /// Lists the relays whose links are probably still opening. It is empty if a third of them are.
+    pub fn list_new_relays(&self) -> Vec<PeerId> {
+        let rows = self.extensions.iter_rows(TableId::RelayPositions);
+        let mut relays = Vec::from_iter(rows.filter_map(|(_, row)| match *row {
+            ExtensionRow::RelayPosition { holder, since_ms } => {
+                holder.filter(|_| self.log_time_ms() < since_ms + LINK_SETUP_MS)
+            }
+            _ => None,
+        }));
+        if !relays.is_empty()
+            && relays.len() * POSITIONS_PER_NEW_RELAY >= self.iter_positions().flatten().count()
+        {
+            relays.clear();
+        }
+        relays
+    }
+
     /// Iterates over the holder of each position.
     pub(crate) fn iter_positions(&self) -> impl Iterator<Item = Option<PeerId>> {
         self.extensions.iter_rows(TableId::RelayPositions).map(|(_, row)| match *row {
-            ExtensionRow::RelayPosition { holder } => holder,
+            ExtensionRow::RelayPosition { holder, .. } => holder,
             _ => None,
         })
     }
@@ -74,7 +96,7 @@ impl Directory {
 
     pub(super) fn get_holder(&self, position: Position) -> Option<PeerId> {
         match *self.extensions.get_row(TableId::RelayPositions, position.into())? {
-            ExtensionRow::RelayPosition { holder } => holder,
+            ExtensionRow::RelayPosition { holder, .. } => holder,
             _ => None,
         }
     }
@@ -104,7 +126,8 @@ impl Directory {
             match new.relays.get(position) {
                 holder if holder == old.relays.get(position) => {}
                 Some(&holder) => {
-                    self.insert_extension_row(table_id, key, ExtensionRow::RelayPosition { holder })
+                    let row = ExtensionRow::RelayPosition { holder, since_ms: self.log_time_ms() };
+                    self.insert_extension_row(table_id, key, row)
                 }
                 None => self.extensions.remove_row(table_id, key, epoch),
             }

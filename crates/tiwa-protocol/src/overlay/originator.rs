@@ -210,6 +210,10 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         entry_relays.retain(|&peer_id| {
             topology.is_routable(peer_id) && !avoided_entry_relays.contains(&peer_id)
         });
+        let new_relays = directory.list_new_relays();
+        if entry_relays.iter().any(|peer_id| !new_relays.contains(peer_id)) {
+            entry_relays.retain(|peer_id| !new_relays.contains(peer_id));
+        }
         // A search for a member that has no links would try every path.
         let (requests, unreachable): (Vec<_>, Vec<_>) =
             requests.into_iter().partition(|(_, request)| {
@@ -219,7 +223,7 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
         self.events
             .extend(unreachable.into_iter().map(|(token, _)| (token, RequestEvent::Unreachable)));
         let members: Vec<_> = requests.iter().map(|(_, request)| request.destination()).collect();
-        let mut selector = self.path_reports.start_batch(topology, now);
+        let mut selector = self.path_reports.start_batch(topology, new_relays, now);
         self.circuits.values().for_each(|open| selector.add_used_path(&list_hops(&open.path)));
         let paths = selector.select_paths(&entry_relays, &members, rng);
         let mut requests: Vec<_> = requests.into_iter().map(Some).collect();

@@ -66,15 +66,18 @@ impl PathReports {
         }
     }
 
-    /// Starts a batch that avoids the reported relays and links where it can.
+    /// Starts a batch that avoids `new_relays`, and the reported relays and links, where it can.
     pub fn start_batch<'a>(
         &mut self,
         topology: &'a Topology,
+        new_relays: Vec<PeerId>,
         now: MonotonicTime,
     ) -> PathSelector<'a> {
         self.relay_count = topology.relay_count();
+        let mut avoided_relays = [self.relays.list_peers(now), new_relays].concat();
+        avoided_relays.sort_unstable();
         PathSelector {
-            avoided_relays: self.relays.list_peers(now),
+            avoided_relays,
             avoided_exits: self.exits.list_peers(now),
             ..PathSelector::new(topology)
         }

@@ -158,6 +158,8 @@ fn silent_relay_is_replaced_in_the_same_epoch_and_no_other_link_changes() {
     log.directory = advance_epoch(&log.directory, &[verdict]);
     let replacement = log.list_relays()[7];
     assert!(replacement != relays[7] && log.directory.is_designated(replacement));
+    assert_eq!(log.directory.list_new_relays(), [replacement]);
+    assert_eq!(advance_epoch(&log.directory, &[]).list_new_relays(), []);
     let new_links = log.list_links();
     let is_affected = |ends: &[PeerId; 2]| ends.contains(&relays[7]) || ends.contains(&replacement);
     assert!(links.symmetric_difference(&new_links).all(|(ends, _)| is_affected(ends)));

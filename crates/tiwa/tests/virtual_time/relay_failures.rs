@@ -103,6 +103,7 @@ fn slow_relay_is_replaced_by_a_standby_that_is_not_slow() {
         for period_s in [3..10, 10..14, 14..17, 17..23, 23..30] {
             assert_eq!(result.summarize(period_s).refused_count, 0);
         }
+        assert!(result.circuit_ratio < 1.02);
         assert_eq!(list_slow_peers(&directory), [slow_relay, standbys[0]]);
         assert_eq!(list_relays(&directory)[5], standbys[1]);
     });
