@@ -4,6 +4,7 @@
 //! daemon, the client library and the simulator drive the same state machines.
 
 pub mod directory;
+pub mod experiment;
 pub mod handoff;
 pub mod link;
 pub mod overlay;

@@ -71,7 +71,7 @@ impl Directory {
             }
             _ => None,
         }));
-        if !relays.is_empty()
+        if crate::experiment::is_enabled("use-new") || !relays.is_empty()
             && relays.len() * POSITIONS_PER_NEW_RELAY >= self.iter_positions().flatten().count()
         {
             relays.clear();

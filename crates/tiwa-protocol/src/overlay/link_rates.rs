@@ -76,7 +76,7 @@ impl CoreShape {
     pub fn compute_rates(self, level: LinkRate) -> [LinkRate; 3] {
         let from_leaf = usize::from(level.cells_per_frame);
         let member_percent = EXIT_COUNT * from_leaf * (100 + TOWARDS_LEAF_PERCENT);
-        let core_cells = (self.count_core_hops() * member_percent * CORE_PERCENT / (100 * 100))
+        let core_cells = (self.count_core_hops() * member_percent * (if crate::experiment::is_enabled("core-55") { 55 } else if crate::experiment::is_enabled("core-65") { 65 } else { CORE_PERCENT }) / (100 * 100))
             .max(self.relay_count * MIN_CORE_MULTIPLE * from_leaf);
         let towards_leaf = (from_leaf * TOWARDS_LEAF_PERCENT).div_ceil(100);
         [from_leaf, towards_leaf, core_cells.div_ceil(self.core_link_count)].map(|cell_count| {

@@ -120,7 +120,7 @@ impl DelayStatistics {
 impl NeighborMonitor {
     /// Watches the neighbours that `directory` gives to `own_id`. Only a relay has any.
     pub fn handle_directory(&mut self, directory: &Directory, own_id: Option<PeerId>) {
-        let neighbors = own_id.into_iter().flat_map(|id| directory.list_monitored_peers(id));
+        let neighbors = own_id.filter(|_| !crate::experiment::is_enabled("no-monitor")).into_iter().flat_map(|id| directory.list_monitored_peers(id));
         let tick = Duration::from_millis(directory.link_rate().tick_ms.into());
         self.set_neighbors(neighbors.map(|id| (id, !directory.is_standby_relay(id))), tick);
         if !self.neighbors.is_empty() {
@@ -208,7 +208,7 @@ impl NeighborMonitor {
     /// Lists the stalled peers that are relays. Circuits to a stalled member have no other path.
     pub fn list_stalled_relays(&self) -> Vec<PeerId> {
         let is_relay = |peer_id: &PeerId| self.neighbors.get(peer_id).is_some_and(|it| it.is_relay);
-        self.report.stalled_peers.iter().copied().filter(is_relay).collect()
+        self.report.stalled_peers.iter().copied().filter(is_relay).filter(|_| !crate::experiment::is_enabled("no-fail-fast")).collect()
     }
 
     fn end_window(&mut self) {
