@@ -81,8 +81,9 @@ window.onbeforeunload = (event) => {
   if (activeTaskCount.value > 0) event.preventDefault();
 };
 window.onhashchange = () => location.reload();
-// By default the browser would open a dropped file as a page.
-for (const type of /** @type {const} */ (["dragover", "drop"])) {
+// By default the browser would open a dropped file as a page. It would also discard a drop whose
+// target element has changed since the last `dragover`, unless `dragenter` is cancelled.
+for (const type of /** @type {const} */ (["dragenter", "dragover", "drop"])) {
   window.addEventListener(type, (event) => {
     if (
       event.dataTransfer?.types.includes("Files") &&
