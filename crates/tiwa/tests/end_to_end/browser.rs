@@ -6,7 +6,7 @@ use tiwa_client::{Precondition, ReadHint};
 use tiwa_protocol::{directory::Role, placement::Configuration};
 
 use crate::command_line::{
-    busy_network::limit_capacity,
+    busy_network::{limit_capacity, write_bursty_directory},
     lost_chunks::{create_client, derive_chunk_keys, derive_record_keys, save_directory},
     support::{CommandAssertions, Device, EXECUTABLE, TestNetwork},
 };
@@ -90,6 +90,7 @@ fn page_passes_its_browser_tests() {
 fn page_shows_that_the_network_is_busy() {
     let network = TestNetwork::start_with_shard_count(1);
     let (device, _) = network.create_owner();
+    write_bursty_directory(&device);
     limit_capacity(&network);
     assert!(run_test_file(&network, &device, "busy"));
 }
