@@ -9,7 +9,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Rates, Workload};
+use crate::workload::{RatePhase, Rates, Workload};
 
 /// Each recipient decrypts every envelope of a storm, in the lab's own process.
 const MAX_RECIPIENT_COUNT: usize = 32;
@@ -98,8 +98,8 @@ pub enum OperationKind {
 struct Generator<'a> {
     workload: &'a Workload,
     share: RankShare,
-    /// Of this schedule's writes.
-    overwrite_fraction: f64,
+    /// That of `cumulative_weights`.
+    zipf_exponent: f64,
     rng: ChaCha8Rng,
     schedule: Schedule,
     /// The records that are not deleted, most popular first.
@@ -123,12 +123,10 @@ impl Schedule {
     /// Like [`Self::from_workload`], for a `workload` that has the mean rates of `share.count`
     /// schedules. The operations on existing records follow the popularity of those of `share`.
     pub fn for_share(workload: &Workload, share: RankShare) -> Self {
-        let popularity = share.compute_popularity(workload);
-        let write_factor = 1.0 + workload.overwrite_fraction * (popularity - 1.0);
         let mut generator = Generator {
             workload,
             share,
-            overwrite_fraction: (workload.overwrite_fraction * popularity / write_factor).min(1.0),
+            zipf_exponent: workload.key_zipf_exponent,
             rng: ChaCha8Rng::seed_from_u64(workload.seed),
             schedule: Self::default(),
             ranking: Vec::new(),
@@ -139,19 +137,7 @@ impl Schedule {
             let content_bytes = generator.resize_record(rank);
             generator.schedule.preload_sizes.push(content_bytes);
         }
-        let Rates { read, write, delete, .. } = workload.rate_per_s;
-        let (read, write, delete) = (read * popularity, write * write_factor, delete * popularity);
-        let rates = [
-            (OperationKind::Read, read),
-            (OperationKind::Write, write),
-            (OperationKind::Delete, delete),
-        ];
-        generator.draw_arrivals(read + write + delete, |generator, offset| {
-            let &(kind, _) = rates
-                .choose_weighted(&mut generator.rng, |&(_, rate)| rate)
-                .expect("the total rate is positive");
-            generator.add_arrival(offset, kind);
-        });
+        workload.list_phases().for_each(|phase| generator.add_phase(phase));
         generator.add_check_ins();
         generator.add_storm();
         generator.schedule
@@ -184,8 +170,7 @@ impl RankShare {
     }
 
     /// Returns the weight of this share's preloaded records, over the mean of all shares.
-    fn compute_popularity(self, workload: &Workload) -> f64 {
-        let (record_count, exponent) = (workload.preload_records, workload.key_zipf_exponent);
+    fn compute_popularity(self, record_count: usize, exponent: f64) -> f64 {
         if record_count == 0 {
             return 1.0;
         }
@@ -199,30 +184,68 @@ fn build_check_in(offset: Duration, record_index: usize) -> Arrival {
 }
 
 impl Generator<'_> {
-    /// Calls `handle_arrival` with each offset of a Poisson process that follows the rate phases.
+    /// Calls `handle_arrival` with each offset of a Poisson process in one phase.
     fn draw_arrivals(
         &mut self,
+        (phase, end_s): (RatePhase, f64),
         rate_per_s: f64,
         mut handle_arrival: impl FnMut(&mut Self, Duration),
     ) {
-        for (phase, end_s) in self.workload.list_phases() {
-            let (rate, mut time_s) = (rate_per_s * phase.multiplier, phase.start_s);
-            if rate == 0.0 {
-                continue;
+        let (rate, mut time_s) = (rate_per_s * phase.multiplier, phase.start_s);
+        if rate == 0.0 {
+            return;
+        }
+        loop {
+            time_s -= (1.0 - self.rng.random::<f64>()).ln() / rate;
+            if time_s >= end_s {
+                break;
             }
-            loop {
-                time_s -= (1.0 - self.rng.random::<f64>()).ln() / rate;
-                if time_s >= end_s {
-                    break;
-                }
-                handle_arrival(self, Duration::from_secs_f64(time_s));
-            }
+            handle_arrival(self, Duration::from_secs_f64(time_s));
         }
     }
 
+    /// Adds the reads, writes and deletions of one phase.
+    fn add_phase(&mut self, period @ (phase, _): (RatePhase, f64)) {
+        let workload = self.workload;
+        self.set_zipf_exponent(phase.key_zipf_exponent.unwrap_or(workload.key_zipf_exponent));
+        let popularity =
+            self.share.compute_popularity(workload.preload_records, self.zipf_exponent);
+        let write_factor = 1.0 + workload.overwrite_fraction * (popularity - 1.0);
+        let overwrite_fraction = (workload.overwrite_fraction * popularity / write_factor).min(1.0);
+        let Rates { read, write, delete, .. } = workload.rate_per_s;
+        let (read, write, delete) = (read * popularity, write * write_factor, delete * popularity);
+        let rates = [
+            (OperationKind::Read, read),
+            (OperationKind::Write, write),
+            (OperationKind::Delete, delete),
+        ];
+        self.draw_arrivals(period, read + write + delete, |generator, offset| {
+            let &(kind, _) = rates
+                .choose_weighted(&mut generator.rng, |&(_, rate)| rate)
+                .expect("the total rate is positive");
+            generator.add_arrival(offset, kind, overwrite_fraction);
+        });
+    }
+
+    fn set_zipf_exponent(&mut self, exponent: f64) {
+        if std::mem::replace(&mut self.zipf_exponent, exponent) != exponent {
+            let rank_count = std::mem::take(&mut self.cumulative_weights).len();
+            (0..rank_count).for_each(|_| self.append_weight());
+        }
+    }
+
+    fn append_weight(&mut self) {
+        let weight = self.share.compute_weight(self.cumulative_weights.len(), self.zipf_exponent);
+        self.cumulative_weights.push(self.cumulative_weights.last().unwrap_or(&0.0) + weight);
+    }
+
     fn add_check_ins(&mut self) {
-        let mut offsets = Vec::new();
-        self.draw_arrivals(self.workload.rate_per_s.check_in, |_, offset| offsets.push(offset));
+        let (workload, mut offsets) = (self.workload, Vec::new());
+        for phase in workload.list_phases() {
+            self.draw_arrivals(phase, workload.rate_per_s.check_in, |_, offset| {
+                offsets.push(offset)
+            });
+        }
         let storm_count = self.workload.release_storm.map_or(0, |storm| storm.count);
         let release_count = (offsets.len().min(MAX_CHECK_IN_RELEASE_COUNT))
             .max(storm_count.div_ceil(STORM_RELEASES_PER_CALIBRATION));
@@ -271,10 +294,10 @@ impl Generator<'_> {
         record_index
     }
 
-    fn add_arrival(&mut self, offset: Duration, kind: OperationKind) {
+    fn add_arrival(&mut self, offset: Duration, kind: OperationKind, overwrite_fraction: f64) {
         let is_write = kind == OperationKind::Write;
         let is_new =
-            self.ranking.is_empty() || (is_write && !self.rng.random_bool(self.overwrite_fraction));
+            self.ranking.is_empty() || (is_write && !self.rng.random_bool(overwrite_fraction));
         let rank = if is_new { self.add_record() } else { self.draw_rank() };
         if is_write {
             self.resize_record(rank);
@@ -290,8 +313,7 @@ impl Generator<'_> {
     fn add_record(&mut self) -> usize {
         let record_index = self.schedule.record_owners.len();
         self.schedule.record_owners.push(self.rng.random_range(0..self.workload.users));
-        let weight = self.share.compute_weight(record_index, self.workload.key_zipf_exponent);
-        self.cumulative_weights.push(self.cumulative_weights.last().unwrap_or(&0.0) + weight);
+        self.append_weight();
         self.ranking.push(RankedRecord { record_index, content_bytes: 0 });
         self.ranking.len() - 1
     }

@@ -13,6 +13,7 @@ const MAX_LIST_LENGTH: usize = 1000;
 const MAX_OPERATION_COUNT: usize = 5_000_000;
 /// Of all hosts together. One process owns at most [`MAX_OPERATION_COUNT`].
 const MAX_PRELOAD_COUNT: usize = 50_000_000;
+const ZIPF_RANGE: RangeInclusive<f64> = 0.0..=10.0;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=86_400.0;
 const DURATION_RANGE_S: RangeInclusive<f64> = 0.001..=86_400.0;
 const FRACTION_RANGE: RangeInclusive<f64> = 0.0..=1.0;
@@ -114,6 +115,9 @@ pub struct RatePhase {
     pub start_s: f64,
     /// Applies to `rate_per_s`.
     pub multiplier: f64,
+    /// Replaces the workload's, in this phase.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_zipf_exponent: Option<f64>,
 }
 
 /// Delay and loss of one link.
@@ -261,7 +265,8 @@ impl Workload {
         let phases =
             self.rate_phases.iter().copied().filter(|phase| phase.start_s < self.duration_s);
         let end_times = phases.clone().map(|phase| phase.start_s).chain([self.duration_s]);
-        [RatePhase { start_s: 0.0, multiplier: 1.0 }].into_iter().chain(phases).zip(end_times)
+        let first_phase = RatePhase { start_s: 0.0, multiplier: 1.0, key_zipf_exponent: None };
+        [first_phase].into_iter().chain(phases).zip(end_times)
     }
 
     /// Returns the number of departures among `peer_count` peers. A positive rate gives at least one.
@@ -288,7 +293,7 @@ impl Workload {
             check_range(&format!("rate_per_s.{name}"), rate, 0.0..=100_000.0)?;
         }
         check_range("overwrite_fraction", self.overwrite_fraction, FRACTION_RANGE)?;
-        check_range("key_zipf_exponent", self.key_zipf_exponent, 0.0..=10.0)?;
+        check_range("key_zipf_exponent", self.key_zipf_exponent, ZIPF_RANGE)?;
         check_range("network.round_trip_ms", self.network.round_trip_ms, 0.0..=10_000.0)?;
         check_range("network.jitter_ms", self.network.jitter_ms, 0.0..=10_000.0)?;
         check_range("network.loss_percent", self.network.loss_percent, 0.0..=50.0)?;
@@ -304,6 +309,7 @@ impl Workload {
         );
         check_list("rate_phases", &self.rate_phases, |phase| {
             check_range("start_s", phase.start_s, TIME_RANGE_S)?;
+            check_range("key_zipf_exponent", phase.key_zipf_exponent.unwrap_or(0.0), ZIPF_RANGE)?;
             check_range("multiplier", phase.multiplier, 0.0..=1000.0)
         })?;
         ensure!(

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 use tiwa::cluster::LocalCluster;
 use tiwa_crypto::{
     encoding::encode,
@@ -86,6 +87,7 @@ pub trait RecordSource: Send + Sync {
 }
 
 /// A saved write that bypassed the clients.
+#[derive(Serialize, Deserialize)]
 pub struct PreloadedWrite {
     pub record_index: usize,
     pub content_bytes: usize,

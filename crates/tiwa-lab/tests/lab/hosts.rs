@@ -67,6 +67,14 @@ fn hosts_use_tokens_audit_unread_records_and_report_while_they_run() {
         Vec::from_iter(roles.as_ref().unwrap().lines().last().unwrap().split_whitespace());
     assert_eq!(last_row[..4], ["2", "0", "0", "0"]);
 
+    let format_preload =
+        |index| format!("hosts preload plan.json --host {index} --dir host-{index}");
+    for preload in [0, 1, 2].map(|index| fixture.spawn_lab(&format_preload(index))) {
+        fixture.wait_for_exit(preload, 0);
+    }
+    let message = fixture.wait_for_exit(fixture.spawn_lab(&format_preload(0)), 1).stderr;
+    assert!(String::from_utf8_lossy(&message).contains("already holds peers"));
+
     let mut hosts = [0, 1, 2].map(create_spawner(&fixture));
     // The merge fails, because the hosts are incomplete, but it reports their operations.
     let has_reads = || {
@@ -82,6 +90,7 @@ fn hosts_use_tokens_audit_unread_records_and_report_while_they_run() {
     fixture.wait_for_exit(fixture.spawn_lab(MERGE_ARGUMENTS), 0);
     let report = fixture.read_report();
     assert_eq!(report["preloaded_records"], 250);
+    assert!(report["cold_read"]["count"].as_u64() < report["read"]["count"].as_u64());
     assert!(report["unread_records"]["count"].as_u64() > Some(100), "{report:#}");
     assert_eq!(report["unread_records"]["unconfirmed_count"], 0);
     assert!(report["machines"][2]["store_sync_ms"].as_f64() >= Some(150.0), "{report:#}");

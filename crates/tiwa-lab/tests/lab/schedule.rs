@@ -93,6 +93,25 @@ fn record_choice_follows_the_zipf_exponent() {
 }
 
 #[test]
+fn phase_replaces_the_zipf_exponent() {
+    let schedule = build_schedule(json!({
+        "preload_records": 100, "key_zipf_exponent": 0, "duration_s": 30,
+        "rate_per_s": {"read": 1000, "write": 0, "check_in": 0, "delete": 0},
+        "rate_phases": [
+            {"start_s": 10, "multiplier": 1, "key_zipf_exponent": 1},
+            {"start_s": 20, "multiplier": 1},
+        ],
+    }));
+    let harmonic_sum: f64 = (1..=100).map(|rank| 1.0 / f64::from(rank)).sum();
+    for (seconds, expected) in [(0..10, 100.0), (10..20, 10_000.0 / harmonic_sum), (20..30, 100.0)]
+    {
+        let is_counted =
+            |it: &&Arrival| it.record_index == 0 && seconds.contains(&it.offset.as_secs());
+        assert_count_near(count_arrivals(&schedule, is_counted), expected);
+    }
+}
+
+#[test]
 fn sizes_are_log_uniform_within_weighted_buckets() {
     let buckets = [(0, 0, 1), (1000, 100_000, 3)]
         .map(|(min, max, weight)| json!({"min_bytes": min, "max_bytes": max, "weight": weight}));

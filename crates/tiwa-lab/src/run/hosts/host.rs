@@ -1,24 +1,22 @@
-//! `tiwa-lab hosts run`: creates and preloads one host's peers, and runs them and its users.
+//! `tiwa-lab hosts run`: runs one host's peers and users.
 
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tiwa::cluster::{LocalCluster, PeerAddress};
 use tokio::{runtime::Runtime, sync::watch, time::Instant};
 
 use super::{
-    audit::{ShardDigests, StoreResults, audit_stores},
+    audit::{StoreResults, audit_stores},
     host_load::run_users,
-    host_preload::preload_host,
-    issuers::install_issuer_keys,
+    host_peers::{PeerOptions, Preload, open_peers},
     peer_usage::enable_traffic_log,
     plan::Plan,
     results::ResultWriter,
     supervisor::supervise_peers,
 };
 use crate::run::{
-    check_output_paths, command::listen_for_stop_signal, preload::PreloadedWrite,
-    probes::enable_probes, user_releases::get_unix_time_ms,
+    check_output_paths, command::listen_for_stop_signal, probes::enable_probes,
+    user_releases::get_unix_time_ms,
 };
 
 const MAX_START_DISTANCE_MS: u64 = 2 * 86_400_000;
@@ -26,18 +24,11 @@ const MAX_START_DISTANCE_MS: u64 = 2 * 86_400_000;
 /// The arguments of `tiwa-lab hosts run`.
 #[derive(Debug, clap::Args)]
 pub struct HostOptions {
-    /// The output of `tiwa-lab hosts plan`.
-    #[arg(value_name = "PLAN.json")]
-    plan: PathBuf,
-    /// This host's position in the hosts file, from 0.
-    #[arg(long, value_name = "INDEX")]
-    host: usize,
+    #[command(flatten)]
+    peers: PeerOptions,
     /// When every host starts its peers. It must leave time for the preload.
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u32,
-    /// Holds the peers' disks and logs. If it has them already, the peers restart.
-    #[arg(long, value_name = "DIR")]
-    dir: PathBuf,
     /// Where to write the results for `tiwa-lab hosts merge`.
     #[arg(long, value_name = "DIR")]
     results: PathBuf,
@@ -68,24 +59,13 @@ impl HostContext {
 /// Runs until SIGINT, SIGTERM or the supervisor's time limit.
 pub fn run_host(options: &HostOptions) -> Result<()> {
     let context = &create_context(options)?;
-    let has_users = context.plan.hosts[options.host].has_users;
+    let has_users = context.plan.hosts[context.host_index].has_users;
     let runtime = Runtime::new().context("cannot start the async runtime")?;
-    let executable = std::env::current_exe().context("cannot find this executable")?;
-    let (start, is_restart) = (Instant::now(), LocalCluster::exists(&options.dir));
-    let (mut cluster, writes, expected) = if is_restart {
-        let cluster = LocalCluster::open(&options.dir, &executable)?;
-        ensure!(
-            !has_users
-                && cluster.genesis().genesis == context.plan.generate_network().genesis.genesis,
-            "{:?} already holds peers, and only a no-users host of the same plan can restart; \
-             name a new --dir",
-            options.dir
-        );
-        (cluster, Vec::new(), ShardDigests::new())
-    } else {
-        runtime.block_on(create_peers(context, options, executable))?
-    };
-    let preload_duration = (!is_restart).then(|| start.elapsed());
+    let (mut cluster, Preload { writes, expected, duration: preload_duration }) =
+        runtime.block_on(open_peers(&context.plan, &options.peers))?;
+    if let (lag_s @ 1.., Some(_)) = (context.origin.elapsed().as_secs(), preload_duration) {
+        eprintln!("warning: the preload ended {lag_s} s after --start-at; choose a later time");
+    }
     let mut stores = StoreResults { expected, ..StoreResults::default() };
     context.writer.write_results(&stores)?;
     enable_traffic_log(&cluster.get_config_path(0))?;
@@ -116,9 +96,8 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
 }
 
 fn create_context(options: &HostOptions) -> Result<HostContext> {
-    let (plan, host_index) = (Plan::load(&options.plan)?, options.host);
-    ensure!(host_index < plan.hosts.len(), "--host must be below {}", plan.hosts.len());
-    check_output_paths(vec![&options.plan], &options.history)?;
+    let (plan, host_index) = (options.peers.load_plan()?, options.peers.host);
+    check_output_paths(vec![&options.peers.plan], &options.history)?;
     let (origin_ms, now_ms) = (1000 * u64::from(options.start_at), get_unix_time_ms());
     ensure!(
         origin_ms.abs_diff(now_ms) <= MAX_START_DISTANCE_MS,
@@ -129,27 +108,4 @@ fn create_context(options: &HostOptions) -> Result<HostContext> {
     let writer = ResultWriter::create(&options.results, &plan, host_index)?;
     let history_path = options.history.clone();
     Ok(HostContext { plan, host_index, origin, origin_ms, writer, history_path })
-}
-
-/// Returns the preloaded peers, and the results of [`preload_host`].
-async fn create_peers(
-    HostContext { plan, origin, .. }: &HostContext,
-    options: &HostOptions,
-    executable: PathBuf,
-) -> Result<(LocalCluster, Vec<PreloadedWrite>, ShardDigests)> {
-    let (start, network) = (Instant::now(), plan.generate_network());
-    let peers: Vec<_> = (plan.locate_peers().into_iter().enumerate())
-        .filter(|&(_, (host_index, _))| host_index == options.host)
-        .map(|(position, location)| (position, plan.get_address(location)))
-        .map(|(position, listen)| (position, PeerAddress { listen, advertised: listen }))
-        .collect();
-    let cluster = LocalCluster::create_subset(&options.dir, &executable, network.clone(), &peers)?;
-    install_issuer_keys(plan, options.host, &cluster)?;
-    let (writes, expected) =
-        preload_host(plan, options.host, &cluster, &network.peer_seeds).await?;
-    eprintln!("preloaded {} peers in {:.1?}", peers.len(), start.elapsed());
-    if let lag_s @ 1.. = origin.elapsed().as_secs() {
-        eprintln!("warning: the preload ended {lag_s} s after --start-at; choose a later time");
-    }
-    Ok((cluster, writes, expected))
 }

@@ -187,6 +187,7 @@ fn build_report(
     let duration_s = plan.workload.duration_s;
     let intervals = summarize_intervals(&select_samples(&users, &(0..u32::MAX)), duration_s);
     let samples = select_samples(&users, &offsets);
+    let cold_samples: Vec<_> = samples.iter().filter(|it| it.record_index > 0).copied().collect();
     let period_s = duration_s.min(offsets.end.into()) - f64::from(from_s);
     let (mut versions, mut violation_counts) = (Vec::new(), BTreeMap::new());
     for (position, results) in users.iter().enumerate() {
@@ -213,6 +214,7 @@ fn build_report(
         until_s,
         read: summarize_latency(&samples, OperationKind::Read, usize::MAX),
         small_read: summarize_latency(&samples, OperationKind::Read, MAX_SMALL_READ_BYTES),
+        cold_read: summarize_latency(&cold_samples, OperationKind::Read, usize::MAX),
         write: summarize_latency(&samples, OperationKind::Write, usize::MAX),
         check_in: summarize_latency(&samples, OperationKind::CheckIn, usize::MAX),
         scheduler_lag: samples.iter().map(|sample| Some(sample.scheduler_lag)).collect(),

@@ -8,6 +8,7 @@ mod churn;
 mod host;
 mod host_list;
 mod host_load;
+mod host_peers;
 mod host_preload;
 mod issuers;
 mod machines;
@@ -27,7 +28,9 @@ pub use peer_usage::start_traffic_log;
 pub enum HostsCommand {
     /// Writes the plan that every host needs. It holds every key of the network.
     Plan(plan::PlanOptions),
-    /// Preloads and runs one host's peers and users, and checks those users' history.
+    /// Creates and preloads one host's peers, so that the start can be chosen once all hosts are ready.
+    Preload(host_peers::PeerOptions),
+    /// Runs one host's peers and users, and checks those users' history. It preloads if necessary.
     Run(host::HostOptions),
     /// Combines the hosts' results into one report.
     Merge(merge::MergeOptions),
@@ -38,6 +41,7 @@ impl HostsCommand {
     pub fn execute_command(&self) -> Result<()> {
         match self {
             Self::Plan(options) => plan::write_plan(options),
+            Self::Preload(options) => host_peers::save_preload(options),
             Self::Run(options) => host::run_host(options),
             Self::Merge(options) => merge::merge_results(options),
         }

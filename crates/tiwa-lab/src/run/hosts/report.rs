@@ -27,6 +27,8 @@ pub struct MergedReport {
     pub until_s: Option<u32>,
     pub read: LatencySummary,
     pub small_read: LatencySummary,
+    /// Omits the most popular record of each host.
+    pub cold_read: LatencySummary,
     pub write: LatencySummary,
     pub check_in: LatencySummary,
     pub scheduler_lag: LatencySummary,
@@ -74,6 +76,7 @@ impl fmt::Display for MergedReport {
         let rows = [
             ("read", self.read),
             ("small read", self.small_read),
+            ("cold read", self.cold_read),
             ("write", self.write),
             ("check-in", self.check_in),
             ("refusal delay", self.profile.refusal_delay),

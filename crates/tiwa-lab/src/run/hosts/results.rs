@@ -109,7 +109,7 @@ pub fn select_examples(mut examples: Vec<String>, counts: &BTreeMap<String, usiz
     examples
 }
 
-fn hash_plan(plan: &Plan) -> Digest {
+pub fn hash_plan(plan: &Plan) -> Digest {
     hash_value("tiwa-lab/plan", &plan.seed)
 }
 
