@@ -6,20 +6,39 @@ use tiwa_protocol::{
     placement::ConfigurationId,
     register::{PieceKey, PieceStore, RecordKey, RecordStore, StoreError},
 };
+use tiwa_storage::DiskStore;
 
-/// A store whose `sync` can be deferred. The driver sends a message only while
+/// Erases several configurations with the syncs of one.
+pub trait BulkErasure {
+    fn erase_all(&mut self, configurations: &BTreeSet<ConfigurationId>) -> Result<(), StoreError>;
+}
+
+impl BulkErasure for DiskStore {
+    fn erase_all(&mut self, configurations: &BTreeSet<ConfigurationId>) -> Result<(), StoreError> {
+        self.erase_configurations(configurations)
+    }
+}
+
+/// A store whose syncs and erasures can be deferred. The driver sends a message only while
 /// [`Self::is_synced`], so none depends on an unsynced write.
 pub struct BatchedStore<S> {
     pub store: S,
     is_deferring: bool,
     has_deferred_sync: bool,
+    deferred_erasures: BTreeSet<ConfigurationId>,
     /// The failure of a sync whose caller was told that it had succeeded.
     lost_writes: Option<StoreError>,
 }
 
-impl<S: RecordStore> BatchedStore<S> {
+impl<S: RecordStore + BulkErasure> BatchedStore<S> {
     pub fn new(store: S) -> Self {
-        Self { store, is_deferring: false, has_deferred_sync: false, lost_writes: None }
+        Self {
+            store,
+            is_deferring: false,
+            has_deferred_sync: false,
+            deferred_erasures: BTreeSet::new(),
+            lost_writes: None,
+        }
     }
 
     pub fn defer_syncs(&mut self, is_deferring: bool) {
@@ -33,8 +52,27 @@ impl<S: RecordStore> BatchedStore<S> {
 
     /// After an error the shard host's memory is ahead of the disk, so it must not continue.
     pub fn finish_batch(&mut self) -> Result<(), StoreError> {
+        self.run_erasures();
         let result = self.sync_now();
         self.lost_writes.take().map_or(result, Err)
+    }
+
+    /// Their failure counts as a lost write, since the shard host has forgotten those configurations.
+    fn run_erasures(&mut self) {
+        let configurations = std::mem::take(&mut self.deferred_erasures);
+        if !configurations.is_empty()
+            && let Err(error) =
+                self.sync_unless_lost().and_then(|()| self.store.erase_all(&configurations))
+        {
+            self.lost_writes = Some(error);
+        }
+    }
+
+    /// Precedes each access to the rows of `configuration`.
+    fn complete_erasure(&mut self, configuration: ConfigurationId) {
+        if self.deferred_erasures.contains(&configuration) {
+            self.run_erasures();
+        }
     }
 
     /// Also fails after an earlier loss, since the caller may have acted on the lost writes.
@@ -54,7 +92,7 @@ impl<S: RecordStore> BatchedStore<S> {
     }
 }
 
-impl<S: RecordStore> PieceStore for BatchedStore<S> {
+impl<S: RecordStore + BulkErasure> PieceStore for BatchedStore<S> {
     fn get_piece(&mut self, key: &PieceKey) -> Result<Option<Vec<u8>>, StoreError> {
         self.store.get_piece(key)
     }
@@ -78,17 +116,20 @@ impl<S: RecordStore> PieceStore for BatchedStore<S> {
     }
 }
 
-impl<S: RecordStore> RecordStore for BatchedStore<S> {
+impl<S: RecordStore + BulkErasure> RecordStore for BatchedStore<S> {
     fn get_record(&mut self, key: &RecordKey) -> Result<Option<Vec<u8>>, StoreError> {
+        self.complete_erasure(key.configuration);
         self.store.get_record(key)
     }
 
     fn put_record(&mut self, key: &RecordKey, value: &[u8]) {
+        self.complete_erasure(key.configuration);
         self.has_deferred_sync |= self.is_deferring;
         self.store.put_record(key, value);
     }
 
     fn list_records(&mut self) -> Result<Vec<RecordKey>, StoreError> {
+        self.run_erasures();
         self.store.list_records()
     }
 
@@ -96,14 +137,20 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
         &mut self,
         configuration: ConfigurationId,
     ) -> (Vec<RecordKey>, Result<(), StoreError>) {
+        self.complete_erasure(configuration);
         self.store.list_configuration(configuration)
     }
 
     fn list_configurations(&mut self) -> BTreeSet<ConfigurationId> {
+        self.run_erasures();
         self.store.list_configurations()
     }
 
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
+        if self.is_deferring && self.lost_writes.is_none() {
+            self.deferred_erasures.insert(configuration);
+            return Ok(());
+        }
         self.sync_unless_lost()?;
         self.store.erase_configuration(configuration)
     }
@@ -113,6 +160,7 @@ impl<S: RecordStore> RecordStore for BatchedStore<S> {
         configuration: ConfigurationId,
         retained_keys: &BTreeSet<RecordKey>,
     ) -> Result<(), StoreError> {
+        self.complete_erasure(configuration);
         self.sync_unless_lost()?;
         self.store.retain_records(configuration, retained_keys)
     }
@@ -132,6 +180,38 @@ mod tests {
     use tiwa_protocol::{placement::ShardId, register::MemoryStore};
 
     use super::*;
+
+    impl BulkErasure for MemoryStore {
+        fn erase_all(
+            &mut self,
+            configurations: &BTreeSet<ConfigurationId>,
+        ) -> Result<(), StoreError> {
+            configurations.iter().try_for_each(|&it| self.erase_configuration(it))
+        }
+    }
+
+    #[test]
+    fn deferred_erasures_run_with_the_batch_or_before_their_rows_are_used_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = BatchedStore::new(DiskStore::open(directory.path()).unwrap());
+        let keys = [0, 1, 2, 3].map(|number| RecordKey {
+            configuration: ConfigurationId { shard: ShardId(0), number },
+            record_id: RecordId::from_bytes([1; 32]),
+        });
+        store.defer_syncs(true);
+        keys.iter().for_each(|key| store.put_record(key, b"old"));
+        store.erase_configuration(keys[0].configuration).unwrap();
+        store.put_record(&keys[0], b"new");
+        keys[1..3].iter().for_each(|key| store.erase_configuration(key.configuration).unwrap());
+        let synced = store.store.list_configurations();
+        assert_eq!(keys.map(|key| synced.contains(&key.configuration)), [false, true, true, true]);
+        store.finish_batch().unwrap();
+        drop(store);
+        let mut store = DiskStore::open(directory.path()).unwrap();
+        let expected = [Some(b"new".to_vec()), None, None, Some(b"old".to_vec())];
+        assert_eq!(keys.map(|key| store.get_record(&key).unwrap()), expected);
+        assert_eq!(store.list_configurations().len(), 2);
+    }
 
     #[test]
     fn batch_fails_only_if_a_deferred_sync_is_lost() {

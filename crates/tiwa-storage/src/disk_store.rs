@@ -198,6 +198,25 @@ impl DiskStore {
         self.fill_level = FillLevel::from_usage(used_bytes, self.max_bytes, available_bytes);
     }
 
+    /// As [`RecordStore::erase_configuration`] for each of `configurations`, with the syncs of one.
+    pub fn erase_configurations(
+        &mut self,
+        configurations: &BTreeSet<ConfigurationId>,
+    ) -> Result<(), StoreError> {
+        self.sync()?;
+        // The keys go first, so that a damaged database cannot keep the shares readable.
+        self.key_file
+            .erase_keys(configurations, 0)
+            .map_err(|error| self.convert_key_file_error("overwrite", error))?;
+        let list_keys =
+            |&configuration| self.records.read_index().list_configuration(configuration).0;
+        let deleted_records = configurations.iter().flat_map(list_keys).collect();
+        // Freed pages hold only values that the erased keys encrypted, so zeroing them gains nothing.
+        self.set_secure_delete("FAST")?;
+        let result = self.write_batch(&Batch { deleted_records, ..Batch::default() });
+        self.set_secure_delete("ON").and(result)
+    }
+
     /// Verifies the index of the pieces, once the [`Checkpointer`] of a large store has read it. A peer
     /// calls this on a timer, and restarts after `Damaged`, so that the store is recovered.
     pub fn run_deferred_check(&mut self) -> Result<(), StoreError> {
@@ -486,16 +505,7 @@ impl RecordStore for DiskStore {
     }
 
     fn erase_configuration(&mut self, configuration: ConfigurationId) -> Result<(), StoreError> {
-        self.sync()?;
-        // The key goes first, so that a damaged database cannot keep the shares readable.
-        self.key_file
-            .erase_keys(configuration, 0)
-            .map_err(|error| self.convert_key_file_error("overwrite", error))?;
-        let (deleted_records, _) = self.records.read_index().list_configuration(configuration);
-        // Freed pages hold only values that the erased key encrypted, so zeroing them gains nothing.
-        self.set_secure_delete("FAST")?;
-        let result = self.write_batch(&Batch { deleted_records, ..Batch::default() });
-        self.set_secure_delete("ON").and(result)
+        self.erase_configurations(&[configuration].into())
     }
 
     fn retain_records(
@@ -517,7 +527,7 @@ impl RecordStore for DiskStore {
         (self.key_file.add_keys([configuration].into(), &mut self.rng))
             .map_err(|error| self.convert_key_file_error("write", error))?;
         self.write_batch(&batch)?;
-        (self.key_file.erase_keys(configuration, 1))
+        (self.key_file.erase_keys(&[configuration].into(), 1))
             .map_err(|error| self.convert_key_file_error("overwrite", error))
     }
 

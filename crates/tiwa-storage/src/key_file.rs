@@ -115,17 +115,17 @@ impl KeyFile {
         })
     }
 
-    /// Overwrites the keys of `configuration` after the first `retained_count`, and every group
+    /// Overwrites the keys of each of `configurations` after the first `retained_count`, and every group
     /// that has no intact slot.
     pub fn erase_keys(
         &mut self,
-        configuration: ConfigurationId,
+        configurations: &BTreeSet<ConfigurationId>,
         retained_count: usize,
     ) -> io::Result<()> {
         let is_erased = |(owner, secret): (ConfigurationId, Secret)| {
             let secrets = self.keys.read_secrets();
             let mut retained = secrets.get(&owner).into_iter().flatten().take(retained_count);
-            owner == configuration
+            configurations.contains(&owner)
                 && retained.all(|other| other.expose_bytes() != secret.expose_bytes())
         };
         let mut content = Zeroizing::new(vec![0; self.file.metadata()?.len() as usize]);
@@ -143,9 +143,11 @@ impl KeyFile {
         self.free_offsets
             .extend(erased_offsets.into_iter().filter(|&offset| offset < self.append_offset));
         let mut secrets = self.keys.write_secrets();
-        match secrets.get_mut(&configuration) {
-            Some(secrets) if retained_count > 0 => secrets.truncate(retained_count),
-            _ => drop(secrets.remove(&configuration)),
+        for configuration in configurations {
+            match secrets.get_mut(configuration) {
+                Some(secrets) if retained_count > 0 => secrets.truncate(retained_count),
+                _ => drop(secrets.remove(configuration)),
+            }
         }
         Ok(())
     }
