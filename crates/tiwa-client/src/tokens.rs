@@ -48,8 +48,8 @@ pub enum TokenError {
     MalformedInvitation(#[from] MalformedInvitation),
     /// No current group of this network signed the invitation.
     #[error(
-        "the invitation is for another network, or its group has left or changed its key; ask \
-         for a new one"
+        "the invitation is for another network, or its group has revoked it, left or changed its \
+         key; ask for a new one"
     )]
     InvalidInvitation,
     /// The directory names no issuer.

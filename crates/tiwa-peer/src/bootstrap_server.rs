@@ -1,6 +1,6 @@
 //! Serves the directory to a client that has no working guard, and to operators.
 
-use std::time::Duration;
+use std::{sync::OnceLock, time::Duration};
 
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{
@@ -26,6 +26,7 @@ const BOOTSTRAP_LINK: LinkOptions = LinkOptions {
 #[derive(Default)]
 pub struct BootstrapServer {
     next_snapshot_at: Mutex<Option<Instant>>,
+    genesis_reply: OnceLock<Vec<u8>>,
 }
 
 impl BootstrapServer {
@@ -57,6 +58,11 @@ impl BootstrapServer {
             &AccessMessage::FetchPeerTables(base) => (base, Scope::Peer),
             AccessMessage::GetHealth => {
                 return Some(vec![encode(&AccessMessage::Health(describe_health(context)))]);
+            }
+            AccessMessage::FetchGenesis => {
+                let encode_reply = || encode(&AccessMessage::Genesis(context.network.to_toml()));
+                let reply = self.genesis_reply.get_or_init(encode_reply);
+                return Some(self.pace_snapshot(|| vec![reply.clone()]).await);
             }
             _ => return None,
         };

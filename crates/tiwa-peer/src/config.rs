@@ -15,14 +15,14 @@ use tiwa_crypto::{
     signature::SigningKey,
 };
 use tiwa_protocol::{
-    directory::{Credential, PeerKeys},
+    directory::{Credential, JoinTicket, PeerKeys},
     handoff::DEFAULT_REPAIR_BYTES_PER_S,
 };
 use tiwa_storage::MIN_DISK_CAP_BYTES;
 use zeroize::Zeroizing;
 
 use crate::{
-    PeerError,
+    AdvertisedAddress, PeerError,
     config_template::{format_config, format_setting},
     files::{create_private_file, read_text_file, replace_file},
 };
@@ -43,7 +43,7 @@ pub struct PeerConfig {
     /// Where the peer accepts connections. It also connects from this IP address, if specified.
     pub listen_address: SocketAddr,
     /// Where others connect, if that is not `listen_address`.
-    pub advertised_address: Option<SocketAddr>,
+    pub advertised_address: Option<AdvertisedAddress>,
     /// The largest size of the files in `data_dir`.
     pub max_disk: Option<ByteSize>,
     /// The most bytes that the peer sends and receives together in any 31 days.
@@ -60,6 +60,8 @@ pub struct PeerConfig {
     pub log_level: LogLevel,
     /// The partner group's permission to join. A genesis peer needs none.
     pub credential: Option<Credential>,
+    /// Replaces a missing `credential`, for a peer that has joined with a code.
+    pub join_ticket: Option<JoinTicket>,
 }
 
 fn get_default_repair_rate() -> u64 {
@@ -104,6 +106,7 @@ impl PeerConfig {
             metrics_address: None,
             log_level: LogLevel::default(),
             credential: None,
+            join_ticket: None,
         }
     }
 
@@ -124,17 +127,28 @@ impl PeerConfig {
 
     /// Sets `credential` in the file at `path`, and keeps its other lines.
     pub fn store_credential(path: &Path, credential: Credential) -> Result<(), PeerError> {
+        Self::store_setting(path, "credential", credential)
+    }
+
+    /// Sets `join_ticket` in the file at `path`, and keeps its other lines.
+    pub fn store_join_ticket(path: &Path, ticket: JoinTicket) -> Result<(), PeerError> {
+        Self::store_setting(path, "join_ticket", ticket)
+    }
+
+    fn store_setting(path: &Path, key: &str, value: impl Serialize) -> Result<(), PeerError> {
         let old_text = read_text_file(path)?;
-        let kept_lines = old_text.lines().filter(|line| !line.trim().starts_with("credential"));
+        let kept_lines = old_text.lines().filter(|line| !line.trim().starts_with(key));
         let text: String = kept_lines.flat_map(|line| [line, "\n"]).collect::<String>()
-            + &format_setting("credential", credential);
+            + &format_setting(key, value);
         toml::from_str::<Self>(&text).map_err(PeerError::for_file(path))?;
         replace_file(path, &text)
     }
 
     /// Returns a description of the first value with which no peer can run.
     pub fn check_values(&self) -> Result<(), String> {
-        check_advertised_address(self.get_advertised_address())?;
+        if let AdvertisedAddress::Fixed(address) = self.get_advertised_address() {
+            check_advertised_address(address)?;
+        }
         let caps = [("max_disk", self.max_disk), ("max_monthly_traffic", self.max_monthly_traffic)];
         for (key, cap) in caps {
             if let Some(ByteSize(byte_count)) = cap.filter(|&cap| cap < MIN_CAP) {
@@ -155,9 +169,9 @@ impl PeerConfig {
         Ok(())
     }
 
-    /// Returns the address that the peer announces.
-    pub fn get_advertised_address(&self) -> SocketAddr {
-        self.advertised_address.unwrap_or(self.listen_address)
+    /// Returns the setting that selects the address which the peer announces.
+    pub fn get_advertised_address(&self) -> AdvertisedAddress {
+        self.advertised_address.clone().unwrap_or(self.listen_address.into())
     }
 
     /// Returns the directory of the peer's shares and pieces.

@@ -36,8 +36,13 @@ pub(crate) fn format_config(config: &PeerConfig) -> String {
             format_setting("listen_address", config.listen_address),
         ),
         (
-            "The public address to which other peers connect, if it is not listen_address.",
-            format_optional("advertised_address", config.advertised_address, "203.0.113.7:8443"),
+            "The public address to which other peers connect, if it is not listen_address:\n\
+             # IP:PORT, HOST:PORT, or auto:PORT for the IP address that the authorities see.",
+            format_optional(
+                "advertised_address",
+                config.advertised_address.as_ref(),
+                "203.0.113.7:8443",
+            ),
         ),
         (
             "The most disk space for data_dir. The peer refuses new records well before that.",
@@ -78,8 +83,10 @@ pub(crate) fn format_config(config: &PeerConfig) -> String {
             format_setting("data_dir", config.data_dir.to_string_lossy()),
         ),
         (
-            "`tiwa peer join` adds the credential here. A founding peer needs none.",
-            config.credential.map(|value| format_setting("credential", value)).unwrap_or_default(),
+            "`tiwa peer setup` or `join` adds the group's permission here. A founder needs none.",
+            (config.credential.map(|value| format_setting("credential", value)))
+                .or(config.join_ticket.map(|value| format_setting("join_ticket", value)))
+                .unwrap_or_default(),
         ),
     ];
     let header = "# A Tiwa peer. Changes apply at its next start.\n\

@@ -14,7 +14,7 @@ use std::{
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tiwa_crypto::signature::SigningKey;
 use tiwa_protocol::{
-    directory::{BootstrapPeer, PeerKeys},
+    directory::{PeerKeys, SignedGenesis},
     overlay::CircuitObserver,
 };
 use tiwa_transport::{Clock, Connector};
@@ -55,7 +55,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct PeerContext {
     pub config: PeerConfig,
     pub identity_key: SigningKey,
-    pub bootstrap_peers: Vec<BootstrapPeer>,
+    pub network: SignedGenesis,
     pub clock: Clock,
     /// The Unix time at the origin of `clock`, if that replaces the system clock.
     pub embedded_start_ms: Option<u64>,
@@ -164,7 +164,7 @@ pub(crate) async fn run_tasks(
     let context = Arc::new(PeerContext {
         config,
         identity_key,
-        bootstrap_peers: network.bootstrap_peers,
+        network,
         clock: if is_embedded { Clock::start() } else { start_unadjusted_clock() },
         embedded_start_ms: host.as_ref().map(|host| host.start_time_ms),
         connector,

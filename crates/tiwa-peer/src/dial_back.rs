@@ -1,17 +1,21 @@
-//! Connects back to a volunteer who tests her reachability.
+//! Tells a peer its public IP address, and connects back to a volunteer who tests her reachability.
 //!
 //! The request names only a port. The IP address is that of the request's own TCP connection, and
 //! the reply does not depend on the outcome, so the service can neither be aimed nor scan ports.
 
 use std::{
+    collections::BTreeMap,
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
-use tiwa_crypto::encoding::encode;
-use tiwa_protocol::link::LinkPurpose;
-use tiwa_transport::{Connection, LinkOptions, QuicProbe};
-use tokio::{sync::Semaphore, time::timeout};
+use tiwa_crypto::{
+    encoding::{decode, encode},
+    signature::VerifyingKey,
+};
+use tiwa_protocol::{directory::Directory, link::LinkPurpose};
+use tiwa_transport::{Connection, Connector, LinkOptions, QuicProbe};
+use tokio::{sync::Semaphore, task::JoinSet, time::timeout};
 
 use crate::daemon::PeerContext;
 
@@ -25,6 +29,46 @@ const REQUEST_LINK: LinkOptions = LinkOptions {
     heartbeat_interval: None,
 };
 
+/// Asks the peer at `address` from which IP address the connections of `connector` come.
+pub(crate) async fn fetch_source_ip(
+    connector: &Connector,
+    address: SocketAddr,
+    identity_key: VerifyingKey,
+) -> Option<IpAddr> {
+    let exchange = async {
+        let purpose = LinkPurpose::DialBack { port: 0 };
+        let connection = connector.connect(address, Some(identity_key), purpose).await.ok()?;
+        let options = LinkOptions { max_message_bytes: 64, ..REQUEST_LINK };
+        let (mut link, _sender, _writer) = connection.into_link(options);
+        decode(&link.receive_message().await.ok()?).ok()
+    };
+    timeout(REQUEST_DURATION, exchange).await.ok()?
+}
+
+/// Returns the IP address from which so many authorities see the connections of `connector` that
+/// one of them is honest. It does not ask the one with `own_key`.
+pub async fn confirm_source_ip(
+    connector: &Connector,
+    directory: &Directory,
+    own_key: VerifyingKey,
+) -> Option<IpAddr> {
+    let authorities = directory.get_authorities();
+    let mut requests: JoinSet<_> = (authorities.members.iter().filter(|(_, key)| **key != own_key))
+        .filter_map(|(&peer_id, &key)| {
+            let (connector, address) = (connector.clone(), directory.get_peer(peer_id)?.address);
+            Some(async move { fetch_source_ip(&connector, address, key).await })
+        })
+        .collect();
+    let min_count = authorities.members.len() - authorities.get_quorum() + 1;
+    let mut counts = BTreeMap::<IpAddr, usize>::new();
+    loop {
+        let Ok(Some(ip)) = requests.join_next().await? else { continue };
+        if *counts.entry(ip).and_modify(|count| *count += 1).or_insert(1) >= min_count {
+            return Some(ip);
+        }
+    }
+}
+
 pub struct DialBackService {
     permits: Semaphore,
 }
@@ -34,21 +78,29 @@ impl DialBackService {
         Self { permits: Semaphore::new(MAX_CONCURRENT_REQUESTS) }
     }
 
-    /// Replies with the IP address of `target`, and connects to `target` by TCP and then by QUIC.
+    /// Replies with the IP address of `target`. Unless its port is 0, it also connects to `target` by
+    /// TCP and then by QUIC.
     pub async fn serve_request(
         &self,
         context: &PeerContext,
         connection: Connection,
         target: SocketAddr,
     ) {
-        let (Some(remote_key), Ok(_permit)) = (connection.remote_key, self.permits.try_acquire())
-        else {
+        let remote_key = connection.remote_key;
+        let (mut link, sender, writer) = connection.into_link(REQUEST_LINK);
+        sender.send_message(encode(&target.ip()));
+        if target.port() == 0 {
+            return tokio::select! {
+                _ = writer.run() => {}
+                _ = timeout(REQUEST_DURATION, link.receive_message()) => {}
+            };
+        }
+        let (Some(remote_key), Ok(_permit)) = (remote_key, self.permits.try_acquire()) else {
             return;
         };
-        let (_link, sender, writer) = connection.into_link(REQUEST_LINK);
-        sender.send_message(encode(&target.ip()));
+        let own_address = context.status.update_status(|status| status.address);
         let connect = async {
-            if is_dialable(target.ip(), context.config.get_advertised_address().ip()) {
+            if is_dialable(target.ip(), own_address?.ip()) {
                 let connector = &context.connector;
                 let _connection = connector
                     .connect(target, Some(remote_key), LinkPurpose::Bootstrap)

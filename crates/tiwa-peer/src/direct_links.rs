@@ -171,8 +171,12 @@ impl DirectLinks {
                 .directory
                 .find_peer(&remote_key)
                 .map(|(_, peer)| peer.address);
-            let bootstrap_peer =
-                self.context.bootstrap_peers.iter().find(|peer| peer.identity_key == remote_key);
+            let bootstrap_peer = self
+                .context
+                .network
+                .bootstrap_peers
+                .iter()
+                .find(|peer| peer.identity_key == remote_key);
             // Either of this peer's directory and `network.toml` may have the later address.
             let bootstrap_address = bootstrap_peer.map(|peer| peer.address);
             let other_address =

@@ -53,6 +53,7 @@ pub enum DirectoryCommand {
     SetStoreFull(bool),
     SetDiskOverloaded(bool),
     SetRelayRefusal(bool),
+    SetAddress(std::net::SocketAddr),
     Leave,
 }
 
@@ -123,10 +124,16 @@ pub async fn run_directory(mut channels: DirectoryChannels) -> Result<(), PeerEr
     let mut keyring = OnionKeyring::generate(clock.now());
     let node_config = NodeConfig {
         identity_key: context.identity_key.clone(),
-        address: config.advertised_address.unwrap_or(config.listen_address),
+        address: config.get_advertised_address().get_initial_address(),
         onion_key: keyring.get_public_key(),
         credential: config.credential,
-        bootstrap_keys: context.bootstrap_peers.iter().map(|peer| peer.identity_key).collect(),
+        join_ticket: config.join_ticket,
+        bootstrap_keys: context
+            .network
+            .bootstrap_peers
+            .iter()
+            .map(|peer| peer.identity_key)
+            .collect(),
     };
     let genesis = context.view.borrow().directory.clone();
     let mut node = DirectoryNode::new(
@@ -313,6 +320,7 @@ fn handle_command(
         DirectoryCommand::SetRelayRefusal(is_refusing) => node.set_relay_refusal(is_refusing, now),
         DirectoryCommand::SetDiskOverloaded(is_slow) => node.set_disk_overloaded(is_slow, now),
         DirectoryCommand::SetStoreFull(is_full) => node.set_store_full(is_full, now),
+        DirectoryCommand::SetAddress(address) => node.set_address(address, now),
         DirectoryCommand::Leave => node.request_departure(now),
     }
 }

@@ -6,6 +6,8 @@
 // These macros block, and panic after a write error.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
+mod address_monitor;
+mod advertised_address;
 mod batched_store;
 mod bootstrap_server;
 mod config;
@@ -50,8 +52,10 @@ mod traffic_ledger;
 mod voting_stop;
 mod watchdog;
 
+pub use advertised_address::AdvertisedAddress;
 pub use config::{LogLevel, PeerConfig, check_advertised_address};
 pub use daemon::{raise_open_file_limit, run_observed_peer, run_peer};
+pub use dial_back::confirm_source_ip;
 pub use embedded::{EmbeddedHost, IncomingStreams, run_embedded_peer};
 pub use error::PeerError;
 pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};

@@ -85,6 +85,8 @@ pub fn format_metrics(
     add_gauge("disk_bytes", "Disk use, hourly and rounded up.", round_up(usage.disk_bytes));
     let help = "1 if the system clock disagrees with the network time.";
     add_gauge("clock_wrong", help, status.is_clock_wrong().into());
+    let help = "1 if the advertised address is unknown, or is not this machine's.";
+    add_gauge("address_wrong", help, status.address_fault.is_some().into());
     let help = "1 if the peer has had no new directory epoch for 30 s.";
     add_gauge("directory_stalled", help, status.is_directory_stalled.into());
     let help = "1 if other peers follow a log that has lost this peer's latest epoch.";

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     PeerConfig, PeerError, ResourceUsage,
+    address_monitor::AddressMonitor,
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
     metrics::{format_metrics, serve_requests},
@@ -73,9 +74,6 @@ impl Monitor {
     pub async fn run(mut self) -> Result<(), PeerError> {
         let context = self.context.clone();
         let sample = Cell::new(self.measure_usage());
-        let Some(address) = context.config.metrics_address else {
-            return self.run_checks(&sample).await;
-        };
         let create_body = || {
             let status = context.status.get_status();
             let view = context.view.borrow();
@@ -84,9 +82,16 @@ impl Monitor {
             let cover_rate = estimate.compute_sent_bytes_per_s(view.directory.link_rate());
             format_metrics(&context.config, &status, (class, cover_rate), sample.get())
         };
+        let serve_metrics = async {
+            match context.config.metrics_address {
+                Some(address) => serve_requests(address, create_body).await,
+                None => std::future::pending().await,
+            }
+        };
         tokio::select! {
             result = self.run_checks(&sample) => result,
-            never = serve_requests(address, create_body) => never,
+            never = serve_metrics => never,
+            never = AddressMonitor::new(&context).run() => never,
         }
     }
 

@@ -4,6 +4,7 @@ use std::{
     fmt,
     fs::{self, File, TryLockError},
     io::ErrorKind,
+    net::SocketAddr,
     os::unix::fs::MetadataExt,
     path::Path,
     sync::{
@@ -105,6 +106,10 @@ pub struct PeerStatus {
     pub issuer_fault: Option<IssuerFault>,
     /// Set while the directory gives the peer no further seat.
     pub penalty: Option<PenaltyReport>,
+    /// The address that the peer announces, once it is known.
+    pub address: Option<SocketAddr>,
+    /// Why other peers may be unable to connect to that address.
+    pub address_fault: Option<String>,
 }
 
 /// A peer's [`tiwa_protocol::directory::Penalty`]. Its text tells the volunteer the cause.

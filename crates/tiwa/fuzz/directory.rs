@@ -78,6 +78,7 @@ fn create_node(peer_id: PeerId, records: &[Vec<u8>]) -> Option<DirectoryNode> {
         address: create_address(),
         onion_key: FIXTURE.get_onion_key(peer_id).public_key(),
         credential: None,
+        join_ticket: None,
         bootstrap_keys: Vec::new(),
     };
     let (genesis, rng) = (FIXTURE.genesis.clone(), &mut create_rng(peer_id.0.into()));
@@ -240,6 +241,7 @@ fn sign_entry(entry: &mut Entry, directory: &Directory) {
         }
         Entry::GroupDecision(decision) => *entry = FIXTURE.sign_decision(decision.change.clone()),
         Entry::Designation(_) | Entry::StableAddresses(_) => {}
+        Entry::Delegates(_) | Entry::CodeRevocation(_) => {}
         Entry::Rollback(_) | Entry::LostCheckpoint(_) => {}
         Entry::Revocation(revocation) => {
             let Revocation { group, identity_key, .. } = *revocation;

@@ -10,11 +10,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use tiwa_crypto::{
     encoding::{decode, encode},
+    hash::Digest,
     secret::Secret,
     signature::{SigningKey, VerifyingKey},
 };
@@ -88,6 +89,45 @@ impl DirectoryClient {
                 ))),
             }
         }
+    }
+
+    /// Downloads the `network.toml` of `network_id` from one of `addresses`, with the directory.
+    pub async fn fetch_network(
+        &self,
+        network_id: Digest,
+        addresses: &[SocketAddr],
+    ) -> Result<(SignedGenesis, Directory)> {
+        let download = |address| async move {
+            let (connector, request) =
+                (Connector::for_client(network_id), Some(encode(&AccessMessage::FetchGenesis)));
+            let reply =
+                self.exchange_message(connector, address, None, LinkPurpose::Bootstrap, request);
+            let AccessMessage::Genesis(text) = decode(&reply.await?)? else {
+                bail!("the peer at {address} sent no genesis");
+            };
+            let network = SignedGenesis::from_toml(&text)?;
+            let genesis = network.verify()?;
+            ensure!(genesis.network_id() == network_id, "{address} sent another network's genesis");
+            Ok((network, self.sync_directory(&genesis, address, None).await?, genesis))
+        };
+        let mut addresses = addresses.to_vec();
+        addresses.shuffle(&mut rand::rng());
+        let mut downloads =
+            stream::iter(addresses).map(download).buffer_unordered(MAX_PARALLEL_DOWNLOADS);
+        let mut last_error = anyhow!("it lists no address");
+        while let Some(result) = downloads.next().await {
+            match result {
+                Ok((network, directory, genesis)) => {
+                    drop(downloads);
+                    return Ok((network, self.poll_branches(&directory, Some(&genesis)).await));
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        bail!(NetworkUnavailable(format!(
+            "no peer that the join code names has answered (last error: {last_error}); check the \
+             connection, or ask the group for a newer code"
+        )))
     }
 
     /// Updates `base` from the peer at `address`, in one attempt.

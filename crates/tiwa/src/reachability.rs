@@ -1,4 +1,4 @@
-//! Tests whether a network's peers can connect to a new peer's advertised address.
+//! Finds a new peer's public address, and tests whether a network's peers can connect to it.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -8,6 +8,7 @@ use tiwa_crypto::{
     encoding::decode,
     signature::{SigningKey, VerifyingKey},
 };
+use tiwa_peer::confirm_source_ip;
 use tiwa_protocol::{
     directory::{Directory, PeerInfo},
     link::LinkPurpose,
@@ -21,6 +22,21 @@ use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 const MAX_ASKED_PEERS: usize = 3;
 
 impl DirectoryClient {
+    /// Returns the IP address from which the authorities see connections from `listen_ip`.
+    pub async fn detect_public_ip(
+        &self,
+        directory: &Directory,
+        identity_key: &SigningKey,
+        listen_ip: IpAddr,
+    ) -> Result<IpAddr> {
+        let connector = Connector::for_peer(directory.network_id(), identity_key, listen_ip)
+            .with_dialer(self.dialer.clone());
+        let ip = confirm_source_ip(&connector, directory, identity_key.verifying_key()).await;
+        ip.context(NetworkUnavailable(
+            "too few authorities agree on this machine's public address; pass --advertise".into(),
+        ))
+    }
+
     /// Listens on `listen_address`, and succeeds once a listed peer has connected to
     /// `advertised_address`. Peers connect only to the IP address that the request came from.
     pub async fn test_reachability(

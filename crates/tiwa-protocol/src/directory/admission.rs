@@ -7,7 +7,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Directory, EntryError, GroupId, PeerId, PeerInfo,
+    CodeId, Directory, EntryError, GroupId, JoinTicket, PeerId, PeerInfo,
     extension::{ExtensionRow, TableId},
     signature_cache::SignatureCache,
     validation::require,
@@ -68,6 +68,8 @@ pub(super) struct Admission {
     adds_designation: bool,
     /// For a new identity, the log time at which its group's token bucket is full again.
     bucket_full_at_ms: Option<u64>,
+    /// For a new identity, the join code that it uses.
+    code_id: Option<CodeId>,
 }
 
 /// In these methods `self` is the epoch under construction.
@@ -121,11 +123,32 @@ impl Directory {
             // Only a founder is admitted without a valid credential.
             valid_credential.map_or(is_new, |credential| credential.is_designated)
         });
-        Ok(Admission { peer_id, peer, adds_designation, bucket_full_at_ms })
+        Ok(Admission { peer_id, peer, adds_designation, bucket_full_at_ms, code_id: None })
+    }
+
+    /// Like [`Self::validate_admission`]. Only the group's own key can designate such a peer.
+    pub(super) fn validate_ticket_admission(
+        &self,
+        peer_id: PeerId,
+        peer: PeerInfo,
+        ticket: &JoinTicket,
+    ) -> Result<Admission, EntryError> {
+        let is_new = peer_id.0 == self.header.next_peer_id;
+        let bucket_full_at_ms = is_new.then(|| self.charge_join(peer.group)).transpose()?;
+        let adds_designation = self.find_designation(peer.group, peer.identity_key) == Some(true);
+        let code_id = is_new.then(|| ticket.compute_code_id());
+        Ok(Admission { peer_id, peer, adds_designation, bucket_full_at_ms, code_id })
     }
 
     pub(super) fn apply_admission(&mut self, admission: Admission) {
-        let Admission { peer_id, peer, adds_designation, bucket_full_at_ms } = admission;
+        let Admission { peer_id, peer, adds_designation, bucket_full_at_ms, code_id } = admission;
+        if let Some(code_id) = code_id {
+            self.insert_extension_row(
+                TableId::JoinCodes,
+                peer_id.0,
+                ExtensionRow::JoinCode(code_id),
+            );
+        }
         if let Some(full_at_ms) = bucket_full_at_ms {
             let row = ExtensionRow::JoinBucket { full_at_ms };
             self.insert_extension_row(TableId::JoinBuckets, peer.group.0.into(), row);

@@ -11,9 +11,9 @@ use tiwa_crypto::{
 };
 
 use super::{
-    AuthorityProof, CertifiedGroups, Credential, CredentialV1, Designation, Directory, Group,
-    GroupId, IssuerInfo, LinkRate, PROTOCOL_VERSION, PeerId, Revocation, StableAddresses,
-    Utilization,
+    AuthorityProof, CertifiedGroups, CodeRevocation, Credential, CredentialV1, DelegateList,
+    Designation, Directory, Group, GroupId, IssuerInfo, JoinTicket, LinkRate, PROTOCOL_VERSION,
+    PeerId, Revocation, StableAddresses, Utilization,
 };
 use crate::placement::{Configuration, ConfigurationId};
 
@@ -45,6 +45,10 @@ pub enum Entry {
     Rollback(Box<AuthorityProof>),
     /// The groups' checkpoint of an epoch that the log has lost. Anyone may submit it.
     LostCheckpoint(Box<GroupDecision>),
+    /// Signed by the group that delegates.
+    Delegates(DelegateList),
+    /// Signed by the code's group, or by one of its delegates.
+    CodeRevocation(CodeRevocation),
 }
 
 /// What a peer states about itself.
@@ -88,6 +92,10 @@ pub enum StatementKind {
     ShedSeats,
     /// States that this issuer's ledger is full for the generation of vouchers with this number.
     EndVoucherGeneration(u32),
+    /// An [`Self::Announce`] whose credential is a join code.
+    AnnounceWithTicket(OnionPublicKey, SocketAddr, JoinTicket),
+    /// Replaces the address within an incarnation, so that the peer keeps its seats.
+    SetAddress(SocketAddr),
 }
 
 /// A peer's signed statement.

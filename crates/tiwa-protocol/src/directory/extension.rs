@@ -6,11 +6,12 @@
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use tiwa_crypto::hash::Digest;
+use tiwa_crypto::{hash::Digest, signature::VerifyingKey};
 
 use super::{
-    Directory, LinkRate, LogOutage, PeerId, Penalty,
+    CodeId, Directory, LinkRate, LogOutage, PeerId, Penalty,
     checkpoint::CheckpointRun,
+    delegation::RevokedCode,
     designation::DesignationRecord,
     recovery::RecoveryRecord,
     relays::Exits,
@@ -77,6 +78,12 @@ pub(super) enum TableId {
     UnseatedRelays,
     /// Has at most the key 0.
     VoucherGeneration,
+    /// Keyed by group ID.
+    Delegates,
+    /// Keyed in order of inclusion. No row is ever removed.
+    RevokedCodes,
+    /// Keyed by the ID of a listed or former peer.
+    JoinCodes,
 }
 
 /// One variant for each [`TableId`].
@@ -110,6 +117,9 @@ pub(super) enum ExtensionRow {
     Penalty(Penalty),
     UnseatedRelay { handoff_ms: u64 },
     VoucherGeneration { number: u32, started_ms: u64 },
+    Delegates { list_count: u64, group_key: VerifyingKey, keys: Vec<VerifyingKey> },
+    RevokedCode(RevokedCode),
+    JoinCode(CodeId),
 }
 
 /// The changed tables.

@@ -140,6 +140,10 @@ impl Directory {
                 self.start_rules_v2();
                 self.insert_extension_row(TableId::StableAddresses, group.0.into(), row);
             }
+            Change::Delegates(group, row) => {
+                self.insert_extension_row(TableId::Delegates, group.0.into(), row)
+            }
+            Change::CodeRevocation(row) => self.insert_revoked_code(row),
             Change::Rollback(key, outage) => self.insert_rollback(key, outage),
             Change::Restore(key, outage) => self.insert_restore(key, outage),
             Change::LinkOutage(peer_id, peer, has_outage) => {
@@ -159,7 +163,11 @@ impl Directory {
                 self.set_peer(peer_id, peer);
             }
         }
-        if let Entry::Statement(Statement { kind: StatementKind::Announce { .. }, .. }) = entry {
+        if let Entry::Statement(Statement {
+            kind: StatementKind::Announce { .. } | StatementKind::AnnounceWithTicket(..),
+            ..
+        }) = entry
+        {
             self.start_rules(5);
         }
         if let Entry::Activation(activation) = entry {
@@ -245,6 +253,7 @@ impl Directory {
             {
                 self.former_peers.remove(oldest_key, epoch);
                 self.set_designated(PeerId(oldest_key), false);
+                self.release_join_code(PeerId(oldest_key));
             }
             self.set_store_full(peer_id, false);
             self.set_relay_refusal(peer_id, false);

@@ -12,6 +12,7 @@ mod certified_groups;
 mod checkpoint;
 mod core_graph;
 mod core_size;
+mod delegation;
 mod designation;
 mod entry;
 mod epoch;
@@ -21,6 +22,7 @@ mod founding;
 mod genesis;
 mod guards;
 mod issuer;
+mod join_code;
 mod link_outage;
 mod link_rate;
 mod maintenance;
@@ -58,6 +60,7 @@ pub use authority::{AUTHORITY_COUNT, AuthoritySet, MIN_SPARE_AUTHORITY_COUNT};
 pub use certified_groups::CertifiedGroups;
 pub(crate) use core_graph::{COMPLETE_CORE_SIZE, Position, get_core_graph};
 pub use core_size::{compute_designated_target, compute_relay_target};
+pub use delegation::{CodeId, CodeRevocation, DelegateList, MAX_DELEGATES_PER_GROUP};
 pub use designation::Designation;
 pub use entry::{
     Activation, ActivationProposal, Attestation, Entry, Finding, GroupDecision, ParameterChange,
@@ -72,6 +75,7 @@ pub use genesis::{
     BootstrapPeer, Genesis, GenesisError, GenesisPeer, MAX_NETWORK_FILE_BYTES, SignedGenesis,
 };
 pub use issuer::{IssuerInfo, MAX_ISSUER_COUNT};
+pub use join_code::{JoinCode, JoinTicket, MalformedJoinCode};
 pub use link_rate::{LinkRate, Utilization};
 pub use node::{
     Block, ClockReading, ClockReport, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,

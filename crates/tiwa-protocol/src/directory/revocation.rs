@@ -65,6 +65,7 @@ impl Directory {
     pub(super) fn insert_revocation(&mut self, group: GroupId, identity_key: VerifyingKey) {
         let row_count = self.revocations.iter().count() as u32;
         self.revocations.insert(row_count, (group, identity_key), self.header.number);
+        self.revoke_join_code(group, identity_key);
         if let Some((peer_id, peer)) = self.find_peer(&identity_key)
             && peer.group == group
             && peer.status != PeerStatus::Removed

@@ -10,6 +10,7 @@ use super::{
     Group, GroupDecision, GroupId, LogOutage, MAX_ABANDONED_CONFIGURATIONS, ParameterChange,
     PeerId, PeerInfo, PeerStatus, Role, Statement, StatementKind, Verdict,
     admission::Admission,
+    delegation::RevokedCode,
     designation::DesignationRecord,
     entry::{ACTIVATION_DOMAIN, ATTESTATION_DOMAIN, DECISION_DOMAIN, STATEMENT_DOMAIN},
     extension::ExtensionRow,
@@ -81,6 +82,12 @@ pub enum EntryError {
     /// The change would break this requirement.
     #[error("the change is not allowed: {0}")]
     InvalidChange(&'static str),
+    /// The group has revoked the join code, or no longer lists the key that signed it.
+    #[error("the group has revoked this join code, or the key that signed it; ask for a new code")]
+    InvalidJoinCode,
+    /// A listed or former peer has joined with the same code.
+    #[error("another peer has joined with this join code; ask the group for a new code")]
+    UsedJoinCode,
 }
 
 /// The effect of a valid entry.
@@ -103,6 +110,8 @@ pub(super) enum Change {
     ShedSeats(PeerId, PeerInfo),
     RelayRefusal(PeerId, PeerInfo, bool),
     LinkOutage(PeerId, PeerInfo, bool),
+    Delegates(GroupId, ExtensionRow),
+    CodeRevocation(RevokedCode),
 }
 
 pub(super) fn require(condition: bool, error: EntryError) -> Result<(), EntryError> {
@@ -128,6 +137,8 @@ impl Directory {
             Entry::Revocation(revocation) => self.validate_revocation(revocation, cache),
             Entry::Designation(designation) => self.validate_designation(designation, cache),
             Entry::StableAddresses(addresses) => self.validate_stable_addresses(addresses, cache),
+            Entry::Delegates(list) => self.validate_delegate_list(list, cache),
+            Entry::CodeRevocation(revocation) => self.validate_code_revocation(revocation, cache),
             Entry::Rollback(proof) => self.validate_rollback(proof),
             Entry::LostCheckpoint(decision) => self.validate_lost_checkpoint(decision),
         }
@@ -197,6 +208,7 @@ impl Directory {
                 return Err(EntryError::Obsolete);
             }
             StatementKind::Announce { onion_key, address, .. }
+            | StatementKind::AnnounceWithTicket(onion_key, address, _)
             | StatementKind::AnnounceV2(onion_key, address, _)
             | StatementKind::AnnounceV1(onion_key, address, _) => {
                 if peer.status == PeerStatus::Removed {
@@ -225,6 +237,7 @@ impl Directory {
                 return Err(EntryError::Obsolete);
             }
             StatementKind::RotateOnionKey(onion_key) => peer.onion_key = Some(onion_key),
+            StatementKind::SetAddress(address) => peer.address = address,
             StatementKind::Resume => {
                 require(peer.status == PeerStatus::Silent, EntryError::Obsolete)?;
                 peer.set_status(PeerStatus::Active, log_time_ms);
@@ -266,6 +279,9 @@ impl Directory {
             | StatementKind::AnnounceV2(_, _, credential) => {
                 self.validate_admission(peer_id, peer, credential, cache).map(Change::Admission)
             }
+            StatementKind::AnnounceWithTicket(.., ticket) => {
+                self.validate_ticket_admission(peer_id, peer, &ticket).map(Change::Admission)
+            }
             _ => Ok(Change::Peer(peer_id, peer)),
         }
     }
@@ -287,17 +303,23 @@ impl Directory {
         cache: &mut SignatureCache,
     ) -> Result<PeerInfo, EntryError> {
         let identity_key = statement.identity_key;
-        let (address, credential, placement_seed) = match statement.kind {
+        let (address, group, placement_seed) = match statement.kind {
             StatementKind::Announce { address, credential, .. }
-            | StatementKind::AnnounceV2(_, address, credential) => {
-                (address, credential, Digest::default())
+            | StatementKind::AnnounceV2(_, address, credential) => (
+                address,
+                self.find_admitting_group(credential, identity_key, cache)?,
+                Digest::default(),
+            ),
+            StatementKind::AnnounceWithTicket(_, address, ticket) => {
+                (address, self.verify_ticket(&ticket, identity_key, cache)?, Digest::default())
             }
             StatementKind::AnnounceV1(_, address, Some(credential)) => {
-                (address, Some(credential.into()), self.derive_placement_seed(identity_key))
+                let group =
+                    self.find_admitting_group(Some(credential.into()), identity_key, cache)?;
+                (address, group, self.derive_placement_seed(identity_key))
             }
             _ => return Err(EntryError::UnknownPeer),
         };
-        let group = self.find_admitting_group(credential, identity_key, cache)?;
         let peer =
             GenesisPeer { identity_key, group, role: Role::Storage, address, placement_seed };
         Ok(PeerInfo { status: PeerStatus::Removed, ..PeerInfo::from(&peer) })

@@ -70,6 +70,10 @@ pub enum AccessMessage {
     Health(PeerHealth),
     /// Declares the client's next `Request`s. The guard admits or refuses them together.
     Batch(BatchSize),
+    /// A new volunteer's request for `Genesis`. Only a bootstrap link answers it.
+    FetchGenesis,
+    /// The unverified text of the peer's `network.toml`.
+    Genesis(String),
 }
 
 /// The size of a batch of circuits. The guard settles any difference when the replies arrive.

@@ -8,7 +8,7 @@ use tiwa_crypto::{
 };
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::directory::{Directory, GroupId};
+use crate::directory::{CodeId, Directory, GroupId};
 
 const INVITATION_DOMAIN: &str = "tiwa/1/invitation";
 const CODE_PREFIX: &str = "tiwainvite";
@@ -32,23 +32,35 @@ pub struct MalformedInvitation;
 
 impl Invitation {
     /// Grants `quota` new records. A random `serial` distinguishes the group's invitations.
+    /// `key` is that of `group`, or of one of its delegates.
     pub fn sign(
         network_id: Digest,
         group: GroupId,
         quota: u32,
         serial: u64,
-        group_key: &SigningKey,
+        key: &SigningKey,
     ) -> Self {
-        let signature =
-            group_key.sign_value(INVITATION_DOMAIN, &(network_id, group, quota, serial));
+        let signature = key.sign_value(INVITATION_DOMAIN, &(network_id, group, quota, serial));
         Self { group, quota, serial, signature }
     }
 
-    /// Checks that a current group of `directory` signed the invitation with its current key.
+    /// Checks that a current key of its group signed the invitation, and that it is not revoked.
     pub fn verify(&self, directory: &Directory) -> Result<(), InvalidSignature> {
-        let group = directory.get_group(self.group).map_err(|_| InvalidSignature)?;
         let value = (directory.network_id(), self.group, self.quota, self.serial);
-        group.key.verify_value(INVITATION_DOMAIN, &value, &self.signature)
+        let is_valid = (directory.iter_code_signers(self.group))
+            .any(|key| key.verify_value(INVITATION_DOMAIN, &value, &self.signature).is_ok())
+            && !directory.is_code_revoked(self.group, self.get_code_id());
+        is_valid.then_some(()).ok_or(InvalidSignature)
+    }
+
+    /// The inviting group.
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Returns the ID by which the group revokes the invitation.
+    pub fn get_code_id(&self) -> CodeId {
+        CodeId(self.serial)
     }
 
     /// Parses the output of [`Self::to_code`], ignoring letter case and whitespace.

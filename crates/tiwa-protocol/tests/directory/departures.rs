@@ -18,6 +18,7 @@ fn evaluate_membership(
         address: create_address(),
         onion_key: OnionPublicKey([1; 32]),
         credential: None,
+        join_ticket: None,
         bootstrap_keys: Vec::new(),
     };
     let (genesis, now) = (Arc::new(fixture.genesis.clone()), MonotonicTime::default());

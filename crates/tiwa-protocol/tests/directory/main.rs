@@ -12,6 +12,7 @@ mod fixture;
 mod format_v1;
 mod governance;
 mod hidden_lock;
+mod join_codes;
 mod known_issues;
 mod liar;
 mod link_outages;

@@ -185,6 +185,7 @@ impl Network {
             address: create_address(),
             onion_key: OnionPublicKey(self.fixture.rng.random()),
             credential: host.credential,
+            join_ticket: None,
             bootstrap_keys: bootstrap_host.iter().map(|host| host.key).collect(),
         };
         let (genesis, time_ms) = (self.epochs[&0].clone(), self.get_wall_time_ms());

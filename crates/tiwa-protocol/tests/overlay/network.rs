@@ -256,6 +256,8 @@ impl TestNetwork {
                 | AccessMessage::FetchPublicTables(_)
                 | AccessMessage::FetchPeerTables(_)
                 | AccessMessage::GetHealth
+                | AccessMessage::FetchGenesis
+                | AccessMessage::Genesis(_)
                 | AccessMessage::Health(_)
                 | AccessMessage::DirectoryUpdate(_) => {
                     panic!("the client has not subscribed")

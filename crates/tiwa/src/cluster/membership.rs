@@ -114,7 +114,7 @@ impl LocalCluster {
         let config = PeerConfig {
             network_file: Path::new("..").join(NETWORK_FILE_NAME),
             data_dir: DATA_DIRECTORY_NAME.into(),
-            advertised_address: Some(address.advertised),
+            advertised_address: Some(address.advertised.into()),
             credential,
             ..PeerConfig::new(address.listen)
         };

@@ -100,14 +100,14 @@ fn read_words(subject: &str, word_count: usize) -> Result<Zeroizing<String>> {
     }
 }
 
-/// Returns `argument`, or for `-` reads an invitation, which then reaches no shell history.
+/// Returns `argument`, or for `-` reads an invitation or a join code, which then reaches no shell history.
 pub fn read_invitation(argument: String) -> Result<Zeroizing<String>> {
     let result = match argument.as_str() {
-        "-" if stdin().is_terminal() => rpassword::prompt_password("Paste the invitation: "),
+        "-" if stdin().is_terminal() => rpassword::prompt_password("Paste the code: "),
         "-" => std::io::read_to_string(stdin().take(MAX_TEXT_BYTES as u64)),
         _ => Ok(argument),
     };
-    result.map(Zeroizing::new).context("cannot read the invitation")
+    result.map(Zeroizing::new).context("cannot read the code")
 }
 
 /// Asks `question` if standard input is a terminal, and fails unless the answer is yes.

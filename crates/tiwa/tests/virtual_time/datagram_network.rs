@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -30,6 +30,25 @@ struct State {
     trace: Option<Vec<SentBatch>>,
     /// The time of the first batch.
     origin: Option<Instant>,
+    public_ips: PublicIps,
+}
+
+/// The public IP addresses of the hosts behind a router that forwards their ports.
+#[derive(Clone, Debug, Default)]
+pub struct PublicIps(BTreeMap<IpAddr, IpAddr>);
+
+impl PublicIps {
+    pub fn get_public_ip(&self, local_ip: IpAddr) -> IpAddr {
+        self.0.get(&local_ip).copied().unwrap_or(local_ip)
+    }
+
+    /// Returns `None` for an address that a host no longer has.
+    pub fn find_local_address(&self, address: SocketAddr) -> Option<SocketAddr> {
+        match self.0.iter().find(|(_, public_ip)| **public_ip == address.ip()) {
+            Some((&local_ip, _)) => Some((local_ip, address.port()).into()),
+            None => (!self.0.contains_key(&address.ip())).then_some(address),
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -134,6 +153,14 @@ impl DatagramNetwork {
         self.lock_state().hosts.get_mut(&address).expect("the address is bound").path = path;
     }
 
+    pub fn set_public_ip(&self, local_ip: IpAddr, public_ip: IpAddr) {
+        self.lock_state().public_ips.0.insert(local_ip, public_ip);
+    }
+
+    pub fn get_public_ips(&self) -> PublicIps {
+        self.lock_state().public_ips.clone()
+    }
+
     /// Returns the batches that were sent since the previous call.
     pub fn take_trace(&self) -> Vec<SentBatch> {
         self.lock_state().trace.replace(Vec::new()).unwrap_or_default()
@@ -147,7 +174,7 @@ impl DatagramNetwork {
 impl DatagramSocket for VirtualSocket {
     fn send_batch(&mut self, batch: DatagramBatch) {
         let DatagramBatch { remote_address: destination, bytes, datagram_bytes, .. } = batch;
-        let (State { hosts, trace, origin }, now) =
+        let (State { hosts, trace, origin, public_ips }, now) =
             (&mut *self.network.lock_state(), Instant::now());
         let Some(host) = hosts.get_mut(&self.address) else { return };
         let (path, (datagrams, departs_at)) = (host.path, host.queue_datagrams(batch, now));
@@ -168,6 +195,8 @@ impl DatagramSocket for VirtualSocket {
         if !*self.forwarded_remotes.entry(destination).or_insert(false) {
             source.set_port(path.mapped_port.unwrap_or(source.port()));
         }
+        source.set_ip(public_ips.get_public_ip(source.ip()));
+        let Some(destination) = public_ips.find_local_address(destination) else { return };
         let mut hosts = hosts.range_mut(
             SocketAddr::new(destination.ip(), 0)..SocketAddr::new(destination.ip(), u16::MAX),
         );

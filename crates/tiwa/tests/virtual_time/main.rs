@@ -3,6 +3,7 @@
 //! TLS, the overlay, consensus and SQLite are real. QUIC, threads and the command line are not
 //! covered. `scripts/run-seeded-test` seeds the random numbers that the code under test draws.
 
+mod address_changes;
 mod address_exposure;
 mod batches;
 mod branch_choice;

@@ -64,6 +64,11 @@ impl VirtualNetwork {
         VirtualDialer { network, source_ip, delay: DEFAULT_DELAY, reached_addresses }
     }
 
+    /// Gives a host's router another public address. Its open streams go silent.
+    pub fn set_public_ip(&self, local_ip: IpAddr, public_ip: IpAddr) {
+        self.datagrams.set_public_ip(local_ip, public_ip);
+    }
+
     /// Closes the listener and the streams of a host, which opens none until it listens again.
     pub fn isolate_host(&self, address: SocketAddr) {
         self.state.lock().unwrap().listeners.remove(&address);
@@ -107,16 +112,23 @@ impl VirtualDialer {
     fn try_open_stream(&self, address: SocketAddr) -> Option<Box<dyn ByteStream>> {
         let mut state = self.network.state.lock().unwrap();
         let is_isolated = state.isolated_hosts.contains(&self.source_ip);
+        let public_ips = self.network.datagrams.get_public_ips();
+        let address = public_ips.find_local_address(address)?;
+        let source = SocketAddr::new(public_ips.get_public_ip(self.source_ip), 1);
         let listener = state.listeners.get(&address).filter(|_| !is_isolated)?;
         let [(client, client_side), (server, server_side)] = [(); 2].map(|()| duplex(BUFFER_BYTES));
-        listener.send((Box::new(server), SocketAddr::new(self.source_ip, 1))).ok()?;
+        listener.send((Box::new(server), source)).ok()?;
         let [(from_client, to_client), (from_server, to_server)] =
             [client_side, server_side].map(split);
         let (delay, hosts, network) =
             (self.delay, [self.source_ip, address.ip()], self.network.clone());
         let is_silent = move || {
-            let state = network.state.lock().unwrap();
-            hosts.iter().any(|host| state.isolated_hosts.contains(host))
+            let (state, current) =
+                (network.state.lock().unwrap(), network.datagrams.get_public_ips());
+            hosts.iter().any(|&host| {
+                state.isolated_hosts.contains(&host)
+                    || current.get_public_ip(host) != public_ips.get_public_ip(host)
+            })
         };
         let task = tokio::spawn(async move {
             tokio::select! {

@@ -56,7 +56,7 @@ use self::{
 };
 use super::{
     AuthorityReport, Credential, Directory, DirectoryFormatError, Entry, EntryError, Finding,
-    LinkRate, LogOutage, PeerId, signature_cache::SignatureCache,
+    JoinTicket, LinkRate, LogOutage, PeerId, signature_cache::SignatureCache,
 };
 use crate::{
     placement::ConfigurationId,
@@ -75,6 +75,8 @@ pub struct NodeConfig {
     pub onion_key: OnionPublicKey,
     /// Required unless the peer is in the genesis epoch.
     pub credential: Option<Credential>,
+    /// Replaces a missing `credential`.
+    pub join_ticket: Option<JoinTicket>,
     /// Peers to ask for the directory in addition to the listed ones.
     pub bootstrap_keys: Vec<VerifyingKey>,
 }
@@ -225,6 +227,13 @@ impl DirectoryNode {
     pub fn set_link_outage(&mut self, has_outage: bool, now: MonotonicTime) {
         self.context.now = now;
         self.submitter.has_link_outage = Some(has_outage);
+        self.submitter.update_statement(&mut self.context);
+    }
+
+    /// Replaces [`NodeConfig::address`]. A listed peer keeps its incarnation and its seats.
+    pub fn set_address(&mut self, address: SocketAddr, now: MonotonicTime) {
+        self.context.now = now;
+        self.submitter.address = address;
         self.submitter.update_statement(&mut self.context);
     }
 

@@ -34,6 +34,8 @@ enum Subject {
     Peer(VerifyingKey),
     /// A group's own entries enter one at a time, so that it cannot fill the pool.
     Group(GroupId),
+    /// Apart from [`Self::Group`], so that a delegate cannot delay its own removal.
+    RevokedCode(GroupId),
     Shard(ShardId),
 }
 
@@ -82,6 +84,8 @@ impl EntryPool {
             Entry::Revocation(revocation) => Subject::Group(revocation.group),
             Entry::Designation(designation) => Subject::Group(designation.group()),
             Entry::StableAddresses(addresses) => Subject::Group(addresses.group()),
+            Entry::Delegates(list) => Subject::Group(list.group),
+            Entry::CodeRevocation(revocation) => Subject::RevokedCode(revocation.group),
             Entry::Rollback(_) | Entry::LostCheckpoint(_) => Subject::Rollback,
         };
         let has_submitter = source == EntrySource::Submitter;

@@ -11,7 +11,8 @@ use super::{
 };
 use crate::{
     directory::{
-        Credential, DrainReason, Entry, EntryError, PeerId, PeerStatus, Statement, StatementKind,
+        Credential, DrainReason, Entry, EntryError, JoinTicket, PeerId, PeerStatus, Statement,
+        StatementKind,
     },
     time::MonotonicTime,
 };
@@ -53,8 +54,10 @@ struct Retry {
 }
 
 pub(super) struct Submitter {
-    address: SocketAddr,
+    /// The peer announces itself once its IP address is specified.
+    pub address: SocketAddr,
     credential: Option<Credential>,
+    join_ticket: Option<JoinTicket>,
     /// This process's keys from the listed one onwards. The last one is to be listed.
     onion_keys: Vec<OnionPublicKey>,
     pub is_leaving: bool,
@@ -84,6 +87,7 @@ impl Submitter {
         Self {
             address: config.address,
             credential: config.credential,
+            join_ticket: config.join_ticket,
             onion_keys: vec![config.onion_key],
             is_leaving: false,
             is_store_full: None,
@@ -188,6 +192,8 @@ impl Submitter {
             (EntryError::UnknownPeer, Some(group)) => {
                 Membership::Refused(directory.get_group(group).err().unwrap_or(error))
             }
+            // The genesis lists no delegate.
+            (EntryError::InvalidJoinCode, _) if directory.epoch() == 0 => Membership::Announcing,
             _ => Membership::Refused(error),
         };
     }
@@ -218,7 +224,9 @@ impl Submitter {
                 .is_some_and(|since_ms| log_time_ms >= since_ms + ISSUER_PROMOTION_DELAY_MS);
             let changed_link_state = (self.has_link_outage)
                 .filter(|&has_outage| context.next_epoch.may_set_link_outage(peer_id, has_outage));
-            return if peer.status == PeerStatus::Silent {
+            return if peer.address != self.address {
+                Some(StatementKind::SetAddress(self.address))
+            } else if peer.status == PeerStatus::Silent {
                 Some(StatementKind::Resume)
             } else if self.is_leaving && peer.drain != Some(DrainReason::Departure) {
                 Some(StatementKind::Leave)
@@ -252,8 +260,12 @@ impl Submitter {
             _ => Membership::Announcing,
         };
         let (address, credential) = (self.address, self.credential);
-        let announcement = StatementKind::Announce { onion_key, address, credential };
-        (self.membership == Membership::Announcing).then_some(announcement)
+        let announcement = match self.join_ticket.filter(|_| credential.is_none()) {
+            Some(ticket) => StatementKind::AnnounceWithTicket(onion_key, address, ticket),
+            None => StatementKind::Announce { onion_key, address, credential },
+        };
+        (self.membership == Membership::Announcing && !address.ip().is_unspecified())
+            .then_some(announcement)
     }
 
     fn send_statement(&mut self, context: &mut Context, attempt_index: u32) {

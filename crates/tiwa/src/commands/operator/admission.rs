@@ -34,6 +34,8 @@ struct GroupPeer {
     /// `None` for an unlisted peer whose credential decides.
     is_designated: Option<bool>,
     seat_count: u32,
+    /// The ID of the join code that admitted it.
+    code_id: Option<String>,
 }
 
 impl GroupPeer {
@@ -51,7 +53,9 @@ impl GroupPeer {
         let seat_count = peer_id.map_or(0, |peer_id| directory.get_seat_count(peer_id));
         let is_designated = (peer_id.map(|peer_id| directory.is_designated(peer_id)))
             .or_else(|| directory.find_designation(group_id, identity_key));
-        Self { identity_key, address, state, peer_id, role, is_designated, seat_count }
+        let code_id = (directory.find_known_peer(&identity_key))
+            .and_then(|(peer_id, _)| Some(directory.get_join_code_id(peer_id)?.to_string()));
+        Self { identity_key, address, state, peer_id, role, is_designated, seat_count, code_id }
     }
 }
 
@@ -103,11 +107,12 @@ pub fn report_peers(group: &GroupState, directory: &Directory) -> Result<Report>
             peer.is_designated.map_or("-", |value| if value { "yes" } else { "no" }).to_owned(),
             peer.seat_count.to_string(),
             peer.address.to_string(),
+            peer.code_id.clone().unwrap_or("-".to_owned()),
             hex::encode(peer.identity_key.0),
         ]
     });
     let text = format_table(
-        ["ID", "STATE", "ROLE", "DESIGNATED", "SEATS", "ADDRESS", "IDENTITY KEY"],
+        ["ID", "STATE", "ROLE", "DESIGNATED", "SEATS", "ADDRESS", "JOIN CODE", "IDENTITY KEY"],
         rows,
     );
     Ok(Report { text, json: json!({ "peers": peers }) })

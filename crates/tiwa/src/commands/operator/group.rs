@@ -12,12 +12,14 @@ use tiwa_protocol::directory::{Genesis, Group, GroupProfile, RecoveryProposal};
 
 use super::{
     NetworkLocation, admission,
+    codes::{self, BatchSize},
     documents::{Document, Encoded, Proposal, read_document, read_format, write_document},
     founding,
     group_state::{GroupLocation, GroupState},
-    proposal, recovery, tokens,
+    proposal, recovery,
 };
 use crate::commands::{
+    input::read_invitation,
     output::{Report, print_progress},
     session::Session,
 };
@@ -32,7 +34,7 @@ pub struct GroupArguments {
 
 #[derive(clap::Subcommand)]
 enum GroupCommand {
-    /// Generate the group's private key
+    /// Generate the private key of a group, or of one of its delegates
     Init {
         /// The group's public name
         #[arg(value_parser = parse_group_name)]
@@ -75,14 +77,36 @@ enum GroupCommand {
         #[command(flatten)]
         network: NetworkLocation,
     },
-    /// Print an invitation code, with which one user creates records
+    /// Print invitation codes, with each of which one user creates records
     Invite {
         /// The most records that its holder may create; a file takes 2, and a large one 1 more for each 512 KiB
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
         quota: u32,
         #[command(flatten)]
+        batch: BatchSize,
+        #[command(flatten)]
         network: NetworkLocation,
     },
+    /// Print join codes, with each of which one volunteer sets up a peer
+    JoinCodes {
+        #[command(flatten)]
+        batch: BatchSize,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
+    /// Revoke one invitation or join code permanently
+    RevokeCode {
+        /// The code or its ID; "-" reads it from standard input
+        code: String,
+        #[command(flatten)]
+        network: NetworkLocation,
+    },
+    /// Let another key sign and revoke the group's join codes and invitations, and nothing else
+    AddDelegate(DelegateSelection),
+    /// Make a delegate's key, its invitations and its unused join codes invalid
+    RemoveDelegate(DelegateSelection),
+    /// List the keys of the group's delegates
+    Delegates(NetworkLocation),
     /// List the group's peers and unused credentials
     Peers(NetworkLocation),
     /// Declare that the group runs a peer itself, so that it may become an authority
@@ -106,6 +130,15 @@ struct PeerSelection {
     /// The peer's identity key, as `tiwa group peers` shows it
     #[arg(value_parser = parse_identity_key)]
     identity_key: VerifyingKey,
+    #[command(flatten)]
+    network: NetworkLocation,
+}
+
+#[derive(clap::Args)]
+struct DelegateSelection {
+    /// The public key that `tiwa group init` printed for the delegate
+    #[arg(value_parser = parse_identity_key)]
+    key: VerifyingKey,
     #[command(flatten)]
     network: NetworkLocation,
 }
@@ -171,11 +204,27 @@ pub async fn run_command(arguments: GroupArguments, session: &Session) -> Result
                 session,
             )
         }
-        GroupCommand::Invite { quota, network } => tokens::create_invitation(
-            &location.open_group()?,
-            &network.fetch_directory().await?,
-            quota,
-        ),
+        GroupCommand::Invite { quota, batch, network } => {
+            let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+            codes::create_invitations(&group, &directory, quota, &batch)
+        }
+        GroupCommand::JoinCodes { batch, network } => {
+            let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+            codes::create_join_codes(&group, &directory, &batch)
+        }
+        GroupCommand::RevokeCode { code, network } => {
+            let (group, code) = (location.open_group()?, read_invitation(code)?);
+            codes::revoke_code(&group, network.fetch_directory().await?, &code, session).await
+        }
+        GroupCommand::AddDelegate(delegate) => {
+            set_delegate(&location, delegate, true, session).await
+        }
+        GroupCommand::RemoveDelegate(delegate) => {
+            set_delegate(&location, delegate, false, session).await
+        }
+        GroupCommand::Delegates(network) => {
+            codes::report_delegates(&location.open_group()?, &network.fetch_directory().await?)
+        }
         GroupCommand::Peers(network) => {
             let group = location.open_group()?;
             admission::report_peers(&group, &network.fetch_peer_directory().await?)
@@ -203,6 +252,16 @@ async fn set_designation(
 ) -> Result<Report> {
     let (group, directory) = (location.open_group()?, network.fetch_peer_directory().await?);
     admission::set_designation(&group, directory, identity_key, is_designated, session).await
+}
+
+async fn set_delegate(
+    location: &GroupLocation,
+    DelegateSelection { key, network }: DelegateSelection,
+    is_delegate: bool,
+    session: &Session,
+) -> Result<Report> {
+    let (group, directory) = (location.open_group()?, network.fetch_directory().await?);
+    codes::set_delegate(&group, directory, key, is_delegate, session).await
 }
 
 fn export_profile(

@@ -20,7 +20,7 @@ use zeroize::Zeroizing;
 
 use super::{
     documents::{JoinRequest, read_document, write_document},
-    iter_current_groups,
+    find_group, iter_current_groups,
 };
 
 const KEY_FILE_NAME: &str = "group.key";
@@ -77,12 +77,29 @@ impl GroupLocation {
 }
 
 impl GroupState {
+    /// Like [`Self::find_group_id`], also for a delegate's key.
+    pub fn find_signed_group_id(&self, directory: &Directory) -> Result<GroupId> {
+        self.find_delegating_group(directory).map_or_else(|| self.find_group_id(directory), Ok)
+    }
+
+    /// Any group can list any key, so the name selects the group.
+    fn find_delegating_group(&self, directory: &Directory) -> Option<GroupId> {
+        let (group_id, group) = find_group(directory, &self.name).ok()?;
+        let key = self.key.verifying_key();
+        (group.key != key && directory.get_delegates(group_id).contains(&key)).then_some(group_id)
+    }
+
     pub fn find_group_id(&self, directory: &Directory) -> Result<GroupId> {
+        ensure!(
+            self.find_delegating_group(directory).is_none(),
+            "this is a delegate's key, which only signs and revokes join codes and invitations"
+        );
         let (group_id, _) = iter_current_groups(directory)
             .find(|(_, group)| group.key == self.key.verifying_key())
             .context(
                 "the network has no group with this key; check --dir and --network, or ask the \
-                 groups to run `tiwa network propose add-group`",
+                 groups to run `tiwa network propose add-group`. A delegate's key needs the group's \
+                 name, and `tiwa group add-delegate`",
             )?;
         Ok(group_id)
     }

@@ -1,12 +1,14 @@
 //! `tiwa peer` for volunteers, and `tiwa group` and `tiwa network` for partner groups.
 
 mod admission;
+mod codes;
 mod founding;
 pub mod group;
 mod group_state;
 mod health;
 pub mod network;
 pub mod peer;
+mod peer_service;
 mod peer_setup;
 mod proposal;
 mod recovery;

@@ -1,4 +1,4 @@
-//! `tiwa peer run`, `status` and `leave`.
+//! `tiwa peer setup`, `run`, `status` and `leave`.
 
 use std::{
     path::{Path, PathBuf},
@@ -24,7 +24,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     compute_deadline,
-    peer_setup::{self, InitArguments, JoinArguments},
+    peer_service::{PeerUser, has_service},
+    peer_setup::{self, InitArguments, JoinArguments, SetupArguments},
     recovery, tokens,
 };
 use crate::commands::{
@@ -38,6 +39,7 @@ use crate::directory_client::{DirectoryClient, NetworkUnavailable};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Longer than a peer without seats waits until it may erase its shares.
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(900);
+const SETUP_TIMEOUT_S: u32 = 600;
 const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const NO_SUCCESSOR_REASON: &str =
     "no other peer can take this peer's seats; ask a partner group to admit one first";
@@ -63,6 +65,8 @@ pub struct PeerArguments {
 
 #[derive(clap::Subcommand)]
 enum PeerCommand {
+    /// Create a peer with a join code, start it, and wait until it serves
+    Setup(SetupArguments),
     /// State the monthly traffic, test reachability, and create a peer and its join request
     Init(InitArguments),
     /// Check and store the credential from a partner group, or a founder's network file
@@ -98,8 +102,9 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
     // The daemon builds its own runtimes.
     let build_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     ensure!(
-        matches!(command, PeerCommand::Init(_)) || path.try_exists().unwrap_or(true),
-        "{path:?} does not exist; run `tiwa peer init`, or pass --config"
+        matches!(command, PeerCommand::Init(_) | PeerCommand::Setup(_))
+            || path.try_exists().unwrap_or(true),
+        "{path:?} does not exist; run `tiwa peer setup` or `tiwa peer init`, or pass --config"
     );
     match command {
         PeerCommand::Init(arguments) => {
@@ -108,11 +113,21 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
         PeerCommand::Join(arguments) => {
             build_runtime()?.block_on(peer_setup::join_network(&path, arguments))
         }
-        PeerCommand::Run => {
-            let result = tiwa_peer::run_peer(&path).map_err(anyhow::Error::from);
-            schedule_exit(result.as_ref().err().map_or(0, |error| classify_error(error).exit_code));
-            result.map(|()| Report::from_json(json!({ "state": "down" })))
+        PeerCommand::Setup(arguments) => {
+            let (has_service, user) = (has_service(&path), PeerUser::switch_to_owner(&path)?);
+            build_runtime()?.block_on(peer_setup::join_with_code(&path, arguments, session))?;
+            if has_service {
+                user.enable_service()?;
+            } else if !is_peer_running(&path)? {
+                print_progress(
+                    "No service manages this peer, so it runs here until it is stopped.",
+                );
+                return user.drop_privileges().and_then(|()| run_daemon(&path));
+            }
+            print_progress("The peer has started. It continues if this command is interrupted.");
+            build_runtime()?.block_on(report_status(&path, Some(SETUP_TIMEOUT_S)))
         }
+        PeerCommand::Run => run_daemon(&path),
         PeerCommand::Status { timeout_s } => {
             build_runtime()?.block_on(report_status(&path, timeout_s))
         }
@@ -123,6 +138,12 @@ pub fn run_command(arguments: PeerArguments, session: &Session) -> Result<Report
         PeerCommand::Rejoin => delete_directory_log(&path, session),
         PeerCommand::Leave => build_runtime()?.block_on(leave_network(&path, session)),
     }
+}
+
+fn run_daemon(config_path: &Path) -> Result<Report> {
+    let result = tiwa_peer::run_peer(config_path).map_err(anyhow::Error::from);
+    schedule_exit(result.as_ref().err().map_or(0, |error| classify_error(error).exit_code));
+    result.map(|()| Report::from_json(json!({ "state": "down" })))
 }
 
 /// Ends the process even if printing its outcome blocks, because it holds the peer's locks.
@@ -188,6 +209,7 @@ fn build_status_report(
                 .map(|fault| format!("the peer issues no storage token: {fault}"));
             let lacks_link = state == "connecting" && status.lacks_link();
             (status.refusal.clone().or(status.departure_cause.map(|cause| cause.to_string())))
+                .or(status.address_fault.clone())
                 .or(issuer_reason)
                 .or(lacks_link.then(|| MISSING_LINK_REASON.to_owned()))
         }),
@@ -208,7 +230,9 @@ fn build_status_report(
     if status.is_some_and(|status| status.has_stopped_voting) {
         text += "Warning: the peer has stopped voting; unless a recovery follows, replace it\n";
     }
-    text += &format!("Address: {}\n", config.get_advertised_address());
+    let address = (status.and_then(|status| status.address))
+        .map_or_else(|| config.get_advertised_address(), Into::into);
+    text += &format!("Address: {address}\n");
     if let Some(status @ PeerStatus { peer_id: Some(peer_id), role: Some(role), .. }) = status {
         let role = format!("{role:?}").to_lowercase();
         let authority_note = if status.is_authority { ", authority" } else { "" };
@@ -227,7 +251,7 @@ fn build_status_report(
     let json = json!({
         "state": state,
         "reason": reason,
-        "advertised_address": config.get_advertised_address(),
+        "advertised_address": address,
         "pid": status.map(|status| status.pid),
         "peer_id": status.and_then(|status| status.peer_id),
         "role": status.and_then(|status| status.role),

@@ -1,4 +1,4 @@
-//! `tiwa peer init` and `tiwa peer join`.
+//! Creates a peer's files, for `tiwa peer setup`, `init` and `join`.
 
 use std::{
     fs::DirBuilder,
@@ -11,10 +11,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tiwa_crypto::{onion::OnionSecretKey, secret::Secret};
-use tiwa_peer::{PeerConfig, TrafficEstimate, read_network_file, write_network_file};
+use tiwa_crypto::{onion::OnionPublicKey, secret::Secret, signature::SigningKey};
+use tiwa_peer::{
+    AdvertisedAddress, PeerConfig, TrafficEstimate, read_network_file, write_network_file,
+};
 use tiwa_protocol::directory::{
-    Directory, Entry, EntryError, PeerClass, PeerKeys, Statement, StatementKind,
+    Directory, Entry, EntryError, GroupId, JoinCode, JoinTicket, PeerClass, PeerKeys,
+    SignedGenesis, Statement, StatementKind,
 };
 
 use super::{
@@ -25,11 +28,15 @@ use super::{
 };
 use crate::commands::{
     failure::UsageError,
-    input::ask_confirmation,
+    input::{ask_confirmation, read_invitation},
     output::{Report, print_progress},
     session::Session,
 };
 use crate::directory_client::DirectoryClient;
+
+/// For an announcement that is only validated.
+const UNUSED_ONION_KEY: OnionPublicKey = OnionPublicKey([0; 32]);
+const UNUSED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -39,9 +46,23 @@ pub struct InitArguments {
     /// Create a founding peer of a network that does not exist yet; nothing is tested
     #[arg(long, conflicts_with = "network_path")]
     founding: bool,
-    /// The public IP address and port (TCP and UDP) to which other peers connect
-    #[arg(long = "advertise", value_name = "IP:PORT", value_parser = parse_address)]
-    advertised_address: SocketAddr,
+    #[command(flatten)]
+    settings: PeerSettings,
+}
+
+#[derive(clap::Args)]
+pub struct SetupArguments {
+    /// The join code from a partner group; "-" reads it from standard input
+    code: String,
+    #[command(flatten)]
+    settings: PeerSettings,
+}
+
+#[derive(clap::Args)]
+struct PeerSettings {
+    /// The public address (TCP and UDP) to which other peers connect: IP:PORT, HOST:PORT or auto:PORT
+    #[arg(long = "advertise", value_name = "ADDRESS", default_value = "auto:8443")]
+    advertised_address: AdvertisedAddress,
     /// The local address to listen on [default: the advertised port on every interface]
     #[arg(long = "listen", value_name = "IP:PORT", value_parser = parse_address)]
     listen_address: Option<SocketAddr>,
@@ -74,46 +95,87 @@ pub struct JoinArguments {
 }
 
 fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
-    text.trim().parse().map_err(|_| {
-        "expected an IP address and a port, such as 203.0.113.7:8443 or [2001:db8::7]:8443; host \
-         names are not supported"
-    })
+    text.trim().parse().map_err(
+        |_| "expected an IP address and a port, such as 203.0.113.7:8443 or [2001:db8::7]:8443",
+    )
 }
 
-/// Writes no file until every check has passed.
-pub async fn create_peer(
-    config_path: &Path,
-    arguments: InitArguments,
-    session: &Session,
-) -> Result<Report> {
-    let address = arguments.advertised_address;
-    let any_ip: IpAddr =
-        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let config = PeerConfig {
-        advertised_address: Some(address),
-        max_disk: Some(arguments.max_disk),
-        max_monthly_traffic: arguments.max_monthly_traffic,
-        max_bandwidth_mbit_s: arguments.max_bandwidth_mbit_s,
-        metrics_address: arguments.metrics_address,
-        ..PeerConfig::new(arguments.listen_address.unwrap_or((any_ip, address.port()).into()))
-    };
-    config.check_values().map_err(UsageError)?;
-    let resolved = config.clone().resolve_paths(config_path);
-    for path in [config_path, &resolved.seed_file] {
-        ensure!(!path.exists(), "{path:?} belongs to an existing peer; use another directory");
-    }
-    let seed = Secret::generate(&mut rand::rng());
-    let PeerKeys { identity_key } = PeerKeys::from_seed(&seed);
+/// A peer that has passed every check, and has no file yet.
+struct NewPeer {
+    config: PeerConfig,
+    seed: Secret,
+    /// The current value of the advertised address.
+    address: SocketAddr,
+    network: Option<SignedGenesis>,
+    is_tested: bool,
+    traffic: Value,
+}
 
-    let mut network = arguments.network_path.as_deref().map(read_network_file).transpose()?;
-    let is_tested = network.is_some() && !arguments.skip_reachability_test;
-    let mut traffic = Value::Null;
-    if let Some(network) = &mut network {
-        let client = DirectoryClient::default();
-        let directory = client.fetch_directory(network).await?;
+impl PeerSettings {
+    fn create_config(&self, is_ipv4: bool) -> Result<PeerConfig, UsageError> {
+        let any_ip: IpAddr =
+            if is_ipv4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let any_address = (any_ip, self.advertised_address.get_port()).into();
+        let config = PeerConfig {
+            advertised_address: Some(self.advertised_address.clone()),
+            max_disk: Some(self.max_disk),
+            max_monthly_traffic: self.max_monthly_traffic,
+            max_bandwidth_mbit_s: self.max_bandwidth_mbit_s,
+            metrics_address: self.metrics_address,
+            ..PeerConfig::new(self.listen_address.unwrap_or(any_address))
+        };
+        config.check_values().map(|()| config).map_err(UsageError)
+    }
+
+    /// Fails on what no network can change, before any connection.
+    fn check_locally(&self, config_path: &Path) -> Result<()> {
+        let seed_path = self.create_config(true)?.resolve_paths(config_path).seed_file;
+        for path in [config_path, &seed_path] {
+            ensure!(!path.exists(), "{path:?} belongs to an existing peer; use another directory");
+        }
+        Ok(())
+    }
+
+    /// A founder has no `network`.
+    async fn prepare_peer(
+        &self,
+        seed: Secret,
+        network: Option<(SignedGenesis, Directory)>,
+        session: &Session,
+    ) -> Result<NewPeer> {
+        let directory = network.as_ref().map(|(_, directory)| directory);
+        let is_ipv4 = match (&self.advertised_address, self.listen_address) {
+            (&AdvertisedAddress::Fixed(address), _) | (_, Some(address)) => address.is_ipv4(),
+            _ => directory.is_none_or(|directory| {
+                let address = (Ipv4Addr::UNSPECIFIED, 0).into();
+                super::check_ip_version(address, super::iter_peer_addresses(directory)).is_ok()
+            }),
+        };
+        let (config, client) = (self.create_config(is_ipv4)?, DirectoryClient::default());
+        let PeerKeys { identity_key } = PeerKeys::from_seed(&seed);
+        let address = match (config.get_advertised_address(), directory) {
+            (AdvertisedAddress::Fixed(address), _) => address,
+            (AdvertisedAddress::Host(host, port), _) => {
+                (AdvertisedAddress::resolve_host(&host, port, is_ipv4).await)
+                    .with_context(|| format!("cannot resolve {host}"))?[0]
+            }
+            (AdvertisedAddress::Detected(port), Some(directory)) => {
+                let listen_ip = config.listen_address.ip();
+                (client.detect_public_ip(directory, &identity_key, listen_ip).await?, port).into()
+            }
+            (AdvertisedAddress::Detected(_), None) => {
+                let message = "a founding peer needs --advertise with an IP address or a host name";
+                return Err(UsageError(message.to_owned()).into());
+            }
+        };
+        let Some((mut network, directory)) = network else {
+            let (network, is_tested, traffic) = (None, false, Value::Null);
+            return Ok(NewPeer { config, seed, address, network, is_tested, traffic });
+        };
         network.bootstrap_peers = list_bootstrap_peers(&directory);
         super::check_ip_version(address, super::iter_peer_addresses(&directory))?;
-        traffic = check_traffic(&config, &directory)?;
+        let (traffic, is_tested) =
+            (check_traffic(&config, &directory)?, !self.skip_reachability_test);
         if is_tested {
             (client.test_reachability(&directory, &identity_key, config.listen_address, address))
                 .await
@@ -123,29 +185,133 @@ pub async fn create_peer(
         if !session.is_confirmed {
             ask_confirmation("Create the peer?")?;
         }
+        Ok(NewPeer { config, seed, address, network: Some(network), is_tested, traffic })
     }
+}
 
-    (DirBuilder::new().recursive(true).mode(0o700).create(&resolved.data_dir))
-        .with_context(|| format!("cannot create {:?}; pass another --config", resolved.data_dir))?;
-    if let Some(network) = &network {
-        write_network_file(&resolved.network_file, network)?;
+impl NewPeer {
+    /// Creates the files that precede the configuration file, which marks a complete peer.
+    fn create_directory(&self, config_path: &Path) -> Result<()> {
+        let PeerConfig { data_dir, network_file, .. } =
+            self.config.clone().resolve_paths(config_path);
+        (DirBuilder::new().recursive(true).mode(0o700).create(&data_dir)).with_context(|| {
+            format!("cannot create {data_dir:?}; use sudo, or another --config")
+        })?;
+        self.network.iter().try_for_each(|network| Ok(write_network_file(&network_file, network)?))
     }
-    let request = JoinRequest { identity_key: identity_key.verifying_key(), address };
+}
+
+/// Writes no file until every check has passed.
+pub async fn create_peer(
+    config_path: &Path,
+    InitArguments { network_path, settings, .. }: InitArguments,
+    session: &Session,
+) -> Result<Report> {
+    settings.check_locally(config_path)?;
+    let network = match network_path.as_deref().map(read_network_file).transpose()? {
+        Some(file) => {
+            Some((file.clone(), DirectoryClient::default().fetch_directory(&file).await?))
+        }
+        None => None,
+    };
+    let peer = settings.prepare_peer(Secret::generate(&mut rand::rng()), network, session).await?;
+    peer.create_directory(config_path)?;
+    let identity_key = PeerKeys::from_seed(&peer.seed).identity_key.verifying_key();
     let request_path = config_path.with_file_name("join-request.toml");
-    write_document(&request_path, &request)?;
-    config.create(config_path, &seed)?;
+    write_document(&request_path, &JoinRequest { identity_key, address: peer.address })?;
+    peer.config.create(config_path, &peer.seed)?;
     print_progress(&format!(
         "Created {config_path:?}. Send {request_path:?} to your partner group, and confirm the \
          identity key to them over another channel."
     ));
     let json = json!({
-        "identity_key": request.identity_key,
+        "identity_key": identity_key,
         "config_file": config_path.to_string_lossy(),
         "request_file": request_path.to_string_lossy(),
-        "is_reachability_tested": is_tested,
-        "monthly_cover_bytes": traffic,
+        "is_reachability_tested": peer.is_tested,
+        "monthly_cover_bytes": peer.traffic,
     });
-    Ok(Report { text: format!("Identity key: {}\n", hex::encode(request.identity_key.0)), json })
+    Ok(Report { text: format!("Identity key: {}\n", hex::encode(identity_key.0)), json })
+}
+
+/// Creates a peer that can join. An existing peer keeps its key and its settings.
+pub async fn join_with_code(
+    config_path: &Path,
+    SetupArguments { code, settings }: SetupArguments,
+    session: &Session,
+) -> Result<()> {
+    let code =
+        JoinCode::from_text(&read_invitation(code)?).map_err(|it| UsageError(it.to_string()))?;
+    let existing = config_path.exists().then(|| PeerConfig::load(config_path)).transpose()?;
+    let seed = match &existing {
+        Some(config) => {
+            ensure!(
+                config.credential.is_none()
+                    && read_network_file(&config.network_file)?.genesis.compute_network_id()
+                        == code.network_id,
+                "{config_path:?} belongs to a peer with a credential, or of another network; use \
+                 another --config"
+            );
+            config.read_seed()?
+        }
+        None => settings.check_locally(config_path).map(|()| Secret::generate(&mut rand::rng()))?,
+    };
+    let PeerKeys { identity_key } = PeerKeys::from_seed(&seed);
+    let client = DirectoryClient::default();
+    let (network, latest) = client.fetch_network(code.network_id, &code.addresses).await?;
+    let directory = client.fetch_peer_tables(&network.verify()?, &latest).await?;
+    let ticket = code.sign_ticket(&identity_key.verifying_key());
+    check_ticket(&directory, &identity_key, ticket)?;
+    if existing.is_some() {
+        print_progress(&format!("{config_path:?} exists, and keeps its settings."));
+        return Ok(PeerConfig::store_join_ticket(config_path, ticket)?);
+    }
+    let mut peer = settings.prepare_peer(seed, Some((network, directory)), session).await?;
+    peer.config.join_ticket = Some(ticket);
+    peer.create_directory(config_path)?;
+    peer.config.create(config_path, &peer.seed)?;
+    print_progress(&format!("Created {config_path:?}."));
+    Ok(())
+}
+
+fn check_ticket(
+    directory: &Directory,
+    identity_key: &SigningKey,
+    ticket: JoinTicket,
+) -> Result<()> {
+    check_group(directory, ticket.group, identity_key)?;
+    let announcement = StatementKind::AnnounceWithTicket(UNUSED_ONION_KEY, UNUSED_ADDRESS, ticket);
+    check_announcement(directory, identity_key, announcement)
+        .context("the network refuses the join code, and no file was written")?;
+    let group = &directory.groups()[usize::from(ticket.group.0)];
+    print_progress(&format!("The code is of the group {:?}.", group.name));
+    Ok(())
+}
+
+fn check_group(directory: &Directory, group_id: GroupId, identity_key: &SigningKey) -> Result<()> {
+    match find_other_group(directory, group_id, identity_key.verifying_key()) {
+        Some(name) => anyhow::bail!(
+            "this peer belongs to the group {name:?}; to join another, create a peer in a new \
+             directory"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Only validates `announcement`. The daemon sends its own, and waits for the rate of joins.
+fn check_announcement(
+    directory: &Directory,
+    identity_key: &SigningKey,
+    announcement: StatementKind,
+) -> Result<(), EntryError> {
+    let entry = Entry::Statement(Statement::sign(directory, announcement, identity_key));
+    match directory.validate_entry(&entry) {
+        Err(error @ EntryError::JoinRateExceeded { .. }) => {
+            print_progress(&format!("Note: {error}."));
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Prints the cover traffic, checks the cap against it, and returns it as JSON.
@@ -209,25 +375,14 @@ async fn store_credential(config_path: &Path, config: &PeerConfig, path: &Path) 
     let network = read_network_file(&config.network_file)?;
     let directory = DirectoryClient::default().fetch_peer_directory(&network).await?;
     ensure!(issued.network_id == directory.network_id(), "{path:?} is for another network");
-    if let Some(name) = find_other_group(&directory, issued.credential.group, issued.identity_key) {
-        anyhow::bail!(
-            "this peer belongs to the group {name:?}; to join another, run `tiwa peer init` in a \
-             new directory"
-        );
-    }
-    // The announcement is only validated. The daemon sends its own.
+    check_group(&directory, issued.credential.group, &identity_key)?;
     let announcement = StatementKind::Announce {
-        onion_key: OnionSecretKey::from_secret(&Secret::generate(&mut rand::rng())).public_key(),
-        address: config.get_advertised_address(),
+        onion_key: UNUSED_ONION_KEY,
+        address: UNUSED_ADDRESS,
         credential: Some(issued.credential),
     };
-    let entry = Entry::Statement(Statement::sign(&directory, announcement, &identity_key));
-    match directory.validate_entry(&entry) {
-        Err(error @ EntryError::JoinRateExceeded { .. }) => {
-            print_progress(&format!("Note: {error}."))
-        }
-        result => result.with_context(|| format!("the network refuses {path:?}"))?,
-    }
+    check_announcement(&directory, &identity_key, announcement)
+        .with_context(|| format!("the network refuses {path:?}"))?;
     let traffic = check_traffic(config, &directory)?;
     PeerConfig::store_credential(config_path, issued.credential)?;
     Ok(traffic)

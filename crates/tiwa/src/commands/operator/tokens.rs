@@ -1,16 +1,13 @@
-//! Issuers and invitations: `tiwa peer export-issuer`, `set-issuers` and `tiwa group invite`.
+//! Issuers: `tiwa peer export-issuer` and `set-issuers`.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tiwa_peer::PeerConfig;
-use tiwa_protocol::{
-    directory::{Directory, IssuerInfo, Role},
-    token::Invitation,
-};
+use tiwa_protocol::directory::{Directory, IssuerInfo, Role};
 
-use super::{documents::write_document, group_state::GroupState};
+use super::documents::write_document;
 use crate::commands::output::{Report, print_progress};
 
 pub fn export_issuer(config_path: &Path, output_path: &Path) -> Result<Report> {
@@ -48,15 +45,4 @@ pub fn review_issuers(issuers: &[IssuerInfo], directory: &Directory) -> Result<S
         "Take storage tokens from {}. Current issuers whose vouchers become void: {dropped_count}",
         descriptions.join(", or else from ")
     ))
-}
-
-pub fn create_invitation(group: &GroupState, directory: &Directory, quota: u32) -> Result<Report> {
-    let (group_id, serial) = (group.find_group_id(directory)?, rand::random());
-    let code =
-        Invitation::sign(directory.network_id(), group_id, quota, serial, &group.key).to_code();
-    if directory.find_active_issuer().is_none() {
-        print_progress("warning: the code works only once the network has a reachable issuer");
-    }
-    print_progress("Give this code to one user, privately, for `tiwa init --invite`.");
-    Ok(Report { text: format!("{}\n", *code), json: json!({ "code": *code, "quota": quota }) })
 }

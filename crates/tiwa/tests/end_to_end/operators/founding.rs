@@ -25,8 +25,12 @@ pub struct Partners {
 impl Partners {
     /// Follows the guide until the coordinator has every profile.
     pub fn export_profiles() -> Self {
+        Self::export_profiles_of(FOUNDING_PEER_COUNT)
+    }
+
+    pub fn export_profiles_of(peer_count: usize) -> Self {
         let coordinator = Machine::new("coordinator");
-        let addresses = allocate_loopback_addresses(FOUNDING_PEER_COUNT).unwrap();
+        let addresses = allocate_loopback_addresses(peer_count).unwrap();
         let create_group = |index| {
             let administrator = Machine::new(format!("Gr\u{1ecd}up {index}"));
             let addresses = addresses.iter().skip(index).step_by(GROUP_COUNT);

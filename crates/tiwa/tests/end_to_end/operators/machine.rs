@@ -98,9 +98,13 @@ impl Machine {
     }
 
     pub fn start_peer_executable(&mut self, executable: &str) {
-        let log = File::create(self.get_path("peer.log")).unwrap();
         let mut command = self.build_command(r#""$EXECUTABLE" peer run"#);
-        let process = command.env("EXECUTABLE", executable).stderr(log).spawn().unwrap();
+        self.start_peer_command(command.env("EXECUTABLE", executable));
+    }
+
+    pub fn start_peer_command(&mut self, command: &mut Command) {
+        let log = File::create(self.get_path("peer.log")).unwrap();
+        let process = command.stderr(log).spawn().unwrap();
         assert!(self.peer_process.replace(process).is_none());
     }
 

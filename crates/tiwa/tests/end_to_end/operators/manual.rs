@@ -20,6 +20,6 @@ fn parser_errors_are_json_on_request() {
     let machine = Machine::new("programmer");
     let result = machine.build_command("tiwa peer init --advertise nowhere").expect_json(2);
     assert_eq!(result["error"]["kind"], "usage");
-    assert!(result["error"]["message"].as_str().unwrap().contains("host names are not supported"));
+    assert!(result["error"]["message"].as_str().unwrap().contains("a host name or"));
     machine.build_command("tiwa get -- name --json").expect_error(2, "unexpected argument");
 }

@@ -2,6 +2,7 @@
 
 mod founding;
 mod hung_disk;
+mod join_codes;
 mod lifecycle;
 mod machine;
 mod manual;

@@ -9,7 +9,7 @@ use crate::command_line::support::CommandAssertions;
 pub struct Device(Machine);
 
 impl Device {
-    fn new(partners: &Partners) -> Self {
+    pub fn new(partners: &Partners) -> Self {
         let machine = Machine::new("user");
         partners.coordinator.send_file("network.toml", &machine, "network.toml");
         machine.write_file("passphrase", "test passphrase");

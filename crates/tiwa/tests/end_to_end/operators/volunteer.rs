@@ -54,7 +54,7 @@ pub fn join_and_leave(
     assert_eq!(get_listed_state(), "absent");
     volunteer.send_file("join-request.toml", other_administrator, "join-request.toml");
     other_administrator.follow_guide("tiwa group admit").expect_error(1, "another group");
-    let mut revocation = other_administrator.follow_guide("tiwa group revoke");
+    let mut revocation = other_administrator.follow_guide("tiwa group revoke ");
     revocation.env("IDENTITY_KEY", &identity_key).expect_error(1, "belongs to the group");
 
     for (old_cap, cap, expected_text) in [
@@ -73,7 +73,7 @@ pub fn join_and_leave(
     // The peer misses its handoffs, so it still has its shares when it learns of the revocation.
     volunteer.stop_peer();
     assert!(volunteer.get_path("data/store/configuration-keys").exists());
-    let mut revocation = administrator.follow_guide("tiwa group revoke");
+    let mut revocation = administrator.follow_guide("tiwa group revoke ");
     revocation.env("IDENTITY_KEY", "0".repeat(64)).expect_error(1, "no peer with this key");
     revocation.env("IDENTITY_KEY", format!(" {}\r", identity_key.to_uppercase())).expect_json(0);
     wait_until(|| {
