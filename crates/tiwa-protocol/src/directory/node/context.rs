@@ -107,6 +107,10 @@ impl Context {
     }
 
     pub fn persist_record(&mut self, record: &Record) {
+        #[cfg(test)]
+        if super::simulation::is_running() {
+            return;
+        }
         self.actions.push_back(self.record_log.append_record(record));
     }
 

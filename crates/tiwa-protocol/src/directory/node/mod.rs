@@ -18,6 +18,8 @@ mod pool;
 mod rate_votes;
 mod report_pacer;
 mod reporter;
+#[cfg(test)]
+mod simulation;
 mod skipped_epochs;
 mod steady_clock;
 mod storage;
