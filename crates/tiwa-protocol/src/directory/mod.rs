@@ -78,9 +78,10 @@ pub use issuer::{IssuerInfo, MAX_ISSUER_COUNT};
 pub use join_code::{JoinCode, JoinTicket, MalformedJoinCode};
 pub use link_rate::{LinkRate, Utilization};
 pub use node::{
-    Block, ClockReading, ClockReport, ConsensusMessage, DirectoryAction, DirectoryNode, Envelope,
-    MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal, SEAL_DEMAND_REPORTER_COUNT,
-    SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote, count_seal_reporters, encode_rejoin_record,
+    Block, ClockReading, ClockReport, CompactProposal, ConsensusMessage, DirectoryAction,
+    DirectoryNode, Envelope, MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal,
+    SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote,
+    count_seal_reporters, encode_rejoin_record,
 };
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};

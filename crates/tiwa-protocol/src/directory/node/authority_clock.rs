@@ -10,6 +10,7 @@ use tiwa_crypto::hash::Digest;
 use super::{
     clock_poll::{ClockPoll, ClockReport},
     context::Context,
+    round_trips::RoundTrips,
     steady_clock::SteadyClock,
 };
 use crate::{
@@ -27,6 +28,7 @@ const MAX_FORWARD_CORRECTION_MS: u64 = 3_600_000;
 pub(super) struct AuthorityClock {
     poll: ClockPoll,
     phase: Phase,
+    pub round_trips: RoundTrips,
 }
 
 enum Phase {
@@ -48,7 +50,8 @@ struct RunningClock {
 
 impl AuthorityClock {
     pub fn new(context: &mut Context) -> Self {
-        Self { poll: ClockPoll::start(context), phase: Phase::Starting { quorum_replied_at: None } }
+        let phase = Phase::Starting { quorum_replied_at: None };
+        Self { poll: ClockPoll::start(context), phase, round_trips: RoundTrips::default() }
     }
 
     pub fn is_running(&self) -> bool {
@@ -80,6 +83,7 @@ impl AuthorityClock {
         nonce: Digest,
         report: ClockReport,
     ) {
+        self.round_trips.record_reply(context, sender, nonce);
         // A later report may have been queued during a pause of this process.
         if context.now <= self.poll.started_at + POLL_INTERVAL {
             self.poll.insert_report(sender, nonce, report, context.now);
@@ -98,6 +102,10 @@ impl AuthorityClock {
         }
         if is_poll_complete {
             self.poll = ClockPoll::start(context);
+            // A starting clock repeats its requests, so a reply shows no round trip.
+            if self.is_running() {
+                self.round_trips.record_request(self.poll.nonce, context.now);
+            }
         } else if !self.is_running() {
             self.poll.send_requests(context, |_| true);
         }

@@ -23,7 +23,7 @@ pub struct ClockReport {
 }
 
 pub(super) struct ClockPoll {
-    nonce: Digest,
+    pub nonce: Digest,
     pub started_at: MonotonicTime,
     /// Each authority's first report, and when it arrived.
     reports: BTreeMap<PeerId, (ClockReport, MonotonicTime)>,

@@ -14,19 +14,24 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 
 use super::{
-    Block, ConsensusMessage, Message, Proposal, Vote,
+    Block, CompactProposal, ConsensusMessage, Message, Proposal, Vote,
     block::is_prevote_quorum,
     context::Context,
     malachite::{
         BftContext, BftProposal, BftVote, EpochHash, Height, Validators, get_round_number,
     },
+    pool::EntryPool,
     storage::Record,
     vote_store::VoteStore,
 };
 use crate::{
     directory::{AUTHORITY_COUNT, Ballot, Certificate, Directory, PeerId, VoteKind},
+    placement::ShardId,
     time::MonotonicTime,
 };
+
+/// The requests for activations that one authority has answered in a round. Each may cost a block.
+const MAX_ANSWERS_PER_ROUND: u32 = 4;
 
 /// An authenticated input. Replaying the inputs restores the round, the lock and the own votes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +51,10 @@ pub(super) struct Consensus {
     blocks: BTreeMap<Digest, (Block, Directory)>,
     proposed_rounds: BTreeSet<u32>,
     own_proposal: Option<Proposal>,
+    /// The shards whose activations the other authorities may lack.
+    recent_shards: BTreeSet<ShardId>,
+    /// By the authority that has asked for activations in the current round.
+    answer_counts: BTreeMap<PeerId, u32>,
     /// The latest block that another authority showed with a quorum of prevotes.
     received_lock: Option<(Block, Certificate)>,
     /// The authorities whose lock was examined in the current round.
@@ -74,6 +83,8 @@ impl Consensus {
             blocks: BTreeMap::new(),
             proposed_rounds: BTreeSet::new(),
             own_proposal: None,
+            recent_shards: BTreeSet::new(),
+            answer_counts: BTreeMap::new(),
             received_lock: None,
             lock_senders: BTreeSet::new(),
             timeouts: Vec::new(),
@@ -111,7 +122,13 @@ impl Consensus {
             && self.find_certificate(self.get_round(), VoteKind::Precommit, None).is_some()
     }
 
-    pub fn propose_block(&mut self, context: &mut Context, block: Block) {
+    pub fn propose_block(
+        &mut self,
+        context: &mut Context,
+        block: Block,
+        recent_shards: BTreeSet<ShardId>,
+    ) {
+        self.recent_shards = recent_shards;
         let proposal = self.repeat_latest_lock().unwrap_or(Proposal {
             round: self.get_round(),
             block,
@@ -125,13 +142,59 @@ impl Consensus {
             prevotes.ballot.round < proposal.round
                 && is_prevote_quorum(prevotes, &context.directory)
         };
-        if proposal.round <= self.get_round() + 1
-            && sender == self.get_proposer(proposal.round)
-            && !self.proposed_rounds.contains(&proposal.round)
+        if self.is_proposal_expected(sender, proposal.round)
             && proposal.prevotes.as_ref().is_none_or(is_earlier_quorum)
         {
             self.handle_input(context, ConsensusInput::Proposal(proposal));
         }
+    }
+
+    pub fn handle_compact_proposal(
+        &mut self,
+        context: &mut Context,
+        pool: &EntryPool,
+        sender: PeerId,
+        proposal: CompactProposal,
+    ) {
+        let round = proposal.round;
+        match self.is_proposal_expected(sender, round).then(|| proposal.restore_entries(pool)) {
+            Some(Ok(proposal)) => self.handle_proposal(context, sender, proposal),
+            Some(Err(shards)) if !shards.is_empty() => {
+                let message = ConsensusMessage::MissingActivations(round, shards);
+                context.send_to_peers([sender], Message::Consensus(message));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn send_missing_activations(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        round: u32,
+        shards: Vec<ShardId>,
+    ) {
+        let answer_count = self.answer_counts.entry(sender).or_default();
+        if let Some(proposal) = self.own_proposal.as_ref().filter(|own| own.round == round)
+            && *answer_count < MAX_ANSWERS_PER_ROUND
+        {
+            *answer_count += 1;
+            let shards = BTreeSet::from_iter(shards);
+            let message = proposal.compact_entries(|shard, _| {
+                shards.contains(&shard) || self.recent_shards.contains(&shard)
+            });
+            context.send_to_peers([sender], Message::Consensus(message));
+        }
+    }
+
+    fn is_proposal_expected(&self, sender: PeerId, round: u32) -> bool {
+        round <= self.get_round() + 1
+            && sender == self.get_proposer(round)
+            && !self.proposed_rounds.contains(&round)
+    }
+
+    fn create_proposal_message(&self, proposal: &Proposal) -> ConsensusMessage {
+        proposal.create_message(|shard| self.recent_shards.contains(&shard))
     }
 
     /// Faulty authorities can show a quorum of prevotes to one honest authority alone, which then
@@ -182,7 +245,7 @@ impl Consensus {
             let authorities = self.driver.validator_set().0.iter().copied();
             context.send_to_peers(
                 authorities.filter(|&peer_id| !self.votes.has_prevoted(round, peer_id)),
-                Message::Consensus(ConsensusMessage::Proposal(proposal.clone())),
+                Message::Consensus(self.create_proposal_message(proposal)),
             );
         }
     }
@@ -201,9 +264,7 @@ impl Consensus {
             }
             self.apply_input(context, &input, &mut inputs);
             messages.extend(match &input {
-                ConsensusInput::Proposal(proposal) => {
-                    Some(ConsensusMessage::Proposal(proposal.clone()))
-                }
+                ConsensusInput::Proposal(proposal) => Some(self.create_proposal_message(proposal)),
                 ConsensusInput::Vote(vote) => Some(ConsensusMessage::Votes(vec![*vote])),
                 _ => None,
             });
@@ -286,6 +347,7 @@ impl Consensus {
     ) {
         self.timeouts.clear();
         self.lock_senders.clear();
+        self.answer_counts.clear();
         let proposer = self.get_proposer(get_round_number(round));
         self.run_driver(
             context,

@@ -9,13 +9,13 @@ use tiwa_crypto::{
     signature::Signature,
 };
 
-use super::{Block, ClockReport, suspects::SuspectList};
+use super::{Block, ClockReport, CompactProposal, suspects::SuspectList};
 use crate::{
     directory::{
         Attestation, Ballot, Certificate, ClockReading, Directory, Entry, Finding, PeerId,
         RollbackProof, SyncRequest,
     },
-    placement::ConfigurationId,
+    placement::{ConfigurationId, ShardId},
 };
 
 /// Largest message that a node sends or accepts.
@@ -128,6 +128,10 @@ pub enum ConsensusMessage {
     Votes(Vec<Vote>),
     /// The sender's latest block that has a quorum of prevotes, for the next round's proposer.
     Lock(Block, Certificate),
+    /// A `Proposal` with many activations.
+    CompactProposal(CompactProposal),
+    /// Asks the proposer of this round for a `CompactProposal` with these shards' whole activations.
+    MissingActivations(u32, Vec<ShardId>),
 }
 
 /// A block that is proposed in one round.

@@ -4,6 +4,7 @@ mod authority_clock;
 mod block;
 mod catch_up;
 mod clock_poll;
+mod compact_proposal;
 mod consensus;
 mod contacts;
 mod context;
@@ -18,6 +19,7 @@ mod pool;
 mod rate_votes;
 mod report_pacer;
 mod reporter;
+mod round_trips;
 #[cfg(test)]
 mod simulation;
 mod skipped_epochs;
@@ -38,6 +40,7 @@ use std::{
 
 pub use block::{Block, ClockReading};
 pub use clock_poll::ClockReport;
+pub use compact_proposal::CompactProposal;
 pub use context::DirectoryAction;
 pub use detector::{SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, count_seal_reporters};
 pub use message::{

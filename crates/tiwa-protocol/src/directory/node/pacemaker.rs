@@ -21,6 +21,11 @@ const REMOVAL_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CLOCK_READING_AGE: Duration = Duration::from_secs(3);
 /// How long after a quorum of clock readings a proposer may take to send its own.
 const ABSENT_PROPOSER_TIMEOUT: Duration = Duration::from_millis(80);
+/// The readings of a quorum must stay within [`MAX_CLOCK_READING_AGE`].
+const MAX_CLOCK_INTERVAL: Duration = Duration::from_millis(1500);
+/// The time in which a contact's entry reaches the other authorities, without queues.
+const RELAYING_DELAY: Duration = Duration::from_millis(60);
+/// Each is extended by a multiple of [`Pacemaker::queue_delay`].
 const TIMEOUTS: LinearTimeouts = LinearTimeouts {
     propose: Duration::from_millis(1000),
     propose_delta: Duration::from_millis(250),
@@ -41,6 +46,10 @@ pub(super) struct Pacemaker {
     quorum_started_at: Option<MonotonicTime>,
     has_started: bool,
     next_transmission_at: MonotonicTime,
+    /// When this authority last proposed, or repeated its messages.
+    retransmitted_at: MonotonicTime,
+    /// How much longer than usual a round trip to a quorum takes.
+    pub queue_delay: Duration,
 }
 
 impl Pacemaker {
@@ -56,12 +65,15 @@ impl Pacemaker {
             quorum_started_at: None,
             has_started: false,
             next_transmission_at: context.now + interval,
+            retransmitted_at: MonotonicTime::default(),
+            queue_delay: Duration::ZERO,
         }
     }
 
     pub fn handle_message(
         &mut self,
         context: &mut Context,
+        pool: &EntryPool,
         sender: PeerId,
         message: ConsensusMessage,
     ) {
@@ -77,6 +89,12 @@ impl Pacemaker {
             ConsensusMessage::Proposal(proposal) => {
                 self.consensus.handle_proposal(context, sender, proposal);
             }
+            ConsensusMessage::CompactProposal(proposal) => {
+                self.consensus.handle_compact_proposal(context, pool, sender, proposal);
+            }
+            ConsensusMessage::MissingActivations(round, shards) => {
+                self.consensus.send_missing_activations(context, sender, round, shards);
+            }
             ConsensusMessage::Votes(votes) => self.consensus.handle_votes(context, votes),
             ConsensusMessage::Lock(block, prevotes) => {
                 self.consensus.handle_lock(context, sender, block, prevotes);
@@ -91,9 +109,14 @@ impl Pacemaker {
         if context.now >= self.next_transmission_at || (has_work && !self.has_started) {
             let reading = ClockReading::sign(&context.directory, time_ms, &context.identity_key);
             context.send_to_authorities(Message::Consensus(ConsensusMessage::Clock(reading)));
-            self.consensus.retransmit_messages(context);
+            // A copy that follows a queued message would only lengthen the queue.
+            if context.now >= self.retransmitted_at + 2 * self.queue_delay {
+                self.retransmitted_at = context.now;
+                self.consensus.retransmit_messages(context);
+            }
             self.has_started = true;
-            self.next_transmission_at = context.now + TIMEOUTS.rebroadcast;
+            self.next_transmission_at =
+                context.now + MAX_CLOCK_INTERVAL.min(TIMEOUTS.rebroadcast + self.queue_delay);
         }
         while let Some((deadline, timeout)) = self.find_next_timeout()
             && deadline <= context.now
@@ -115,7 +138,10 @@ impl Pacemaker {
                 .collect();
             if readings.len() >= context.directory.get_authorities().get_quorum() {
                 let block = pool.build_block(context, readings);
-                self.consensus.propose_block(context, block);
+                let relaying_delay = RELAYING_DELAY + self.queue_delay / 2;
+                let recent_shards = pool.list_recent_shards(relaying_delay, context.now);
+                self.consensus.propose_block(context, block, recent_shards);
+                self.retransmitted_at = context.now;
             }
         }
     }
@@ -138,13 +164,17 @@ impl Pacemaker {
         timeout: Timeout,
         scheduled_at: MonotonicTime,
     ) -> Option<MonotonicTime> {
-        let duration = TIMEOUTS.duration_for(timeout);
+        let one_way_delay = self.queue_delay / 2;
+        let duration = TIMEOUTS.duration_for(timeout) + one_way_delay;
         let proposer = self.consensus.get_proposer(self.consensus.get_round());
         Some(match timeout.kind {
+            // The proposer collects a quorum of readings, and may then be asked for an activation.
             TimeoutKind::Propose if self.clock_readings.contains_key(&proposer) => {
-                scheduled_at.max(self.quorum_started_at?) + duration
+                scheduled_at.max(self.quorum_started_at?) + duration + 2 * self.queue_delay
             }
-            TimeoutKind::Propose => self.quorum_started_at? + ABSENT_PROPOSER_TIMEOUT,
+            TimeoutKind::Propose => {
+                self.quorum_started_at? + ABSENT_PROPOSER_TIMEOUT + self.queue_delay
+            }
             TimeoutKind::Precommit if self.consensus.has_round_failed() => scheduled_at,
             _ => scheduled_at + duration,
         })

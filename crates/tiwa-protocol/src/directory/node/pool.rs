@@ -1,7 +1,7 @@
 //! The valid entries that an authority holds for the next epochs.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
@@ -21,6 +21,8 @@ use crate::{
 };
 
 const MAX_POOLED_ENTRIES: usize = 8192;
+/// About the activations of one block.
+const BACKLOG_ENTRY_COUNT: usize = 220;
 /// With [`STATEMENT_COST`], allows a peer a burst of 32 statements and then one in 10 s.
 const STATEMENT_LIMIT: RateLimit = RateLimit { bytes_per_s: 1, burst: Duration::from_secs(320) };
 const STATEMENT_COST: usize = 10;
@@ -73,6 +75,25 @@ impl EntryPool {
         self.entries.contains_key(&Subject::Finding(finding))
     }
 
+    /// Forgets the verdict that `peer_id` is silent, since it has answered.
+    pub fn remove_silence(&mut self, peer_id: PeerId) {
+        self.entries.remove(&Subject::Finding(Finding::Silent(peer_id)));
+    }
+
+    pub fn find_activation(&self, shard: ShardId) -> Option<&Entry> {
+        self.entries.get(&Subject::Shard(shard)).map(|pooled| &pooled.entry)
+    }
+
+    /// Lists the shards whose activations have arrived within `duration`.
+    pub fn list_recent_shards(&self, duration: Duration, now: MonotonicTime) -> BTreeSet<ShardId> {
+        let recent = self.entries.iter().filter(|(_, pooled)| now < pooled.received_at + duration);
+        let shards = recent.filter_map(|(subject, _)| match *subject {
+            Subject::Shard(shard) => Some(shard),
+            _ => None,
+        });
+        shards.collect()
+    }
+
     pub fn insert_entry(&mut self, context: &mut Context, entry: Entry, source: EntrySource) {
         let subject = match &entry {
             Entry::Statement(statement) => Subject::Peer(statement.identity_key),
@@ -90,9 +111,11 @@ impl EntryPool {
         };
         let has_submitter = source == EntrySource::Submitter;
         let must_relay = has_submitter && context.is_relaying_required();
+        let has_backlog = self.entries.len() > BACKLOG_ENTRY_COUNT;
         if let Some(pooled) = self.entries.get_mut(&subject) {
-            // A faulty contact may have relayed it to this authority alone.
-            if must_relay && !pooled.has_submitter {
+            // A faulty contact may have relayed it to this authority alone. With a backlog, its turn as
+            // the proposer comes soon enough.
+            if must_relay && !pooled.has_submitter && !has_backlog {
                 self.unrelayed_entries.push_back(pooled.entry.clone());
             }
             pooled.has_submitter |= has_submitter;

@@ -160,6 +160,7 @@ impl Voter {
             && self.pacemaker.consensus.decision.is_none()
             && let Some(time_ms) = self.clock.create_report(context).network_time_ms
         {
+            self.pacemaker.queue_delay = self.clock.round_trips.queue_delay;
             self.pacemaker.advance_consensus(context, &self.pool, time_ms);
         }
         self.pacemaker.consensus.decision.take()
@@ -201,7 +202,7 @@ impl Voter {
             return;
         }
         if sender_epoch == context.directory.epoch() && self.may_vote(context) {
-            self.pacemaker.handle_message(context, sender, message);
+            self.pacemaker.handle_message(context, &self.pool, sender, message);
         } else if sender_epoch >= context.directory.epoch() {
             let messages = self.deferred_messages.entry(sender).or_default();
             if messages.len() == MAX_DEFERRED_MESSAGES_PER_AUTHORITY {
