@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Directory, PeerId, Role,
-    core_graph::COMPLETE_CORE_SIZE,
     extension::{ExtensionRow, TableId},
 };
 
@@ -29,7 +28,7 @@ impl Directory {
         let iter_peers = || self.iter_peers_with_role(Role::Storage);
         let slow_peers = iter_peers().filter_map(|(id, peer)| peer.is_slow().then_some(id));
         let members = self.iter_positions().flatten().chain(self.iter_standby_relays());
-        let is_large = self.iter_positions().nth(COMPLETE_CORE_SIZE).is_some();
+        let is_large = self.has_large_core();
         let members = BTreeSet::from_iter(members.chain(slow_peers).filter(|_| is_large));
 
         let is_seated = |peer_id: &PeerId| self.get_seat_count(*peer_id) > 0;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Directory, PeerId, PeerInfo, PeerStatus, Role,
-    core_graph::{Position, get_core_graph},
+    core_graph::{COMPLETE_CORE_SIZE, Position, get_core_graph},
     exit_assignment::assign_exits,
     extension::{ExtensionRow, TableId},
     relay_selection::select_relays,
@@ -77,6 +77,11 @@ impl Directory {
             relays.clear();
         }
         relays
+    }
+
+    /// Whether the core is larger than a complete graph, which it becomes from 200 storage peers.
+    pub(crate) fn has_large_core(&self) -> bool {
+        self.iter_positions().nth(COMPLETE_CORE_SIZE).is_some()
     }
 
     /// Iterates over the holder of each position.

@@ -22,9 +22,7 @@ impl Context {
         let directory = self.directory.clone();
         let authorities = directory.get_authorities();
         // No authority relays the entries of another.
-        if !self.is_relaying_required()
-            || self.get_own_peer_id().is_some_and(|peer_id| authorities.contains(peer_id))
-        {
+        if !self.is_relaying_required() || self.is_authority() {
             return self.send_to_authorities(message);
         }
         let [low, high, ..] = self.identity_key.verifying_key().0;

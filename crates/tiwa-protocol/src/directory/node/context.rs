@@ -9,6 +9,7 @@ use tiwa_crypto::{
 
 use super::{
     Envelope, Message,
+    flood_tree::FloodTree,
     storage::{Record, RecordLog},
 };
 use crate::{
@@ -47,6 +48,7 @@ pub(super) struct Context {
     pub identity_key: SigningKey,
     pub genesis: Arc<Directory>,
     pub directory: Arc<Directory>,
+    pub tree: FloodTree,
     /// This node votes on no log that has had fewer recoveries.
     pub min_recovery_count: u32,
     /// The start of the epoch after `directory`, against which entries are validated.
@@ -85,6 +87,16 @@ impl Context {
 
     pub fn get_own_peer_id(&self) -> Option<PeerId> {
         self.directory.find_peer(&self.identity_key.verifying_key()).map(|(peer_id, _)| peer_id)
+    }
+
+    pub fn is_authority(&self) -> bool {
+        self.get_own_peer_id().is_some_and(|id| self.directory.get_authorities().contains(id))
+    }
+
+    /// Makes the tree that of `directory`, and returns the previous one if it may differ.
+    pub fn update_tree(&mut self) -> Option<FloodTree> {
+        let tree = self.tree.compute_successor(&self.directory, self.get_own_peer_id())?;
+        Some(std::mem::replace(&mut self.tree, tree))
     }
 
     pub fn get_wall_time_ms(&self) -> u64 {

@@ -25,6 +25,8 @@ pub(super) const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
 const EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// In a large network the interval grows to this. The flood brings the epoch that ends a stall.
 const MAX_EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(20);
+/// Until then a peer asks only its parents in the tree, to which it is connected.
+const PARENT_TIMEOUT: Duration = Duration::from_secs(12);
 /// Covers the bytes that a sender sends and those that it fetches.
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
 const MIN_MESSAGE_COST_BYTES: usize = 512;
@@ -127,6 +129,7 @@ impl DirectoryNode {
         let now = self.context.now;
         self.next_tick_at = now + TICK_INTERVAL;
         self.sender_buckets.retain(|_, bucket| !bucket.is_full(now));
+        self.follower.notify_backup_children(&mut self.context);
         self.reporter.handle_tick(&mut self.context);
         self.rate_voter.handle_tick(&mut self.context);
         self.submitter.handle_tick(&mut self.context);
@@ -147,8 +150,19 @@ impl DirectoryNode {
         }
     }
 
-    /// Asks one random listed peer, and one bootstrap peer if this process is not yet announced.
+    /// Asks one parent or random listed peer, and one bootstrap peer if this process is not yet
+    /// announced.
     pub(super) fn request_missed_epochs(&mut self) {
+        let context = &mut self.context;
+        if self.submitter.was_announced()
+            && context.now < context.epoch_installed_at + PARENT_TIMEOUT
+            && !context.tree.parents.is_empty()
+        {
+            let index = context.choose_index(context.tree.parents.len());
+            let parent =
+                context.directory.get_listed_peer(context.tree.parents[index]).identity_key;
+            return self.follower.request_update(context, parent);
+        }
         let peers = self.context.directory.iter_unremoved_peers();
         let listed_keys = peers.map(|(_, peer)| peer.identity_key);
         let all_keys: Vec<_> = listed_keys.chain(self.bootstrap_keys.iter().copied()).collect();

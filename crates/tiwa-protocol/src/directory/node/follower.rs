@@ -16,13 +16,19 @@ use crate::{
     time::MonotonicTime,
 };
 
-/// The number of neighbours that get a new epoch's content. The others get only its number.
+/// Without a tree, the number of neighbours that get a new epoch's content. The others get only its number.
 const FOLLOWER_FAN_OUT: usize = 4;
 const AUTHORITY_FAN_OUT: usize = 16;
 const MAX_NOTIFIED_NEIGHBOURS: usize = 64;
 /// Leaves time for a flooded copy, or this authority's own decision, to make a fetch unnecessary.
 const FETCH_DELAY: Duration = Duration::from_millis(30);
+/// The same for the copy of a parent in the tree, whose backup may be faster.
+const TREE_FETCH_DELAY: Duration = Duration::from_millis(300);
 const FETCH_INTERVAL: Duration = Duration::from_millis(250);
+/// Each answer may be a full epoch, and in a large network many peers fall behind together.
+const TREE_FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between the messages to a backup child.
+const BACKUP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TRACKED_SOURCES: usize = 16;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CHUNK_RETRIES: u32 = 5;
@@ -65,6 +71,12 @@ pub(super) struct Follower {
     download: Option<Download>,
     /// The updates of more than one chunk that peers are fetching.
     uploads: Vec<Upload>,
+    /// The epoch that the backup children know this peer to have, and when it told them.
+    backup_status: (u64, MonotonicTime),
+}
+
+fn get_fetch_delay(context: &Context) -> Duration {
+    if context.tree.parents.is_empty() { FETCH_DELAY } else { TREE_FETCH_DELAY }
 }
 
 impl Download {
@@ -116,7 +128,7 @@ impl Follower {
             if self.sources.len() > MAX_TRACKED_SOURCES {
                 self.take_random_source(context);
             }
-            self.next_fetch_at.get_or_insert(context.now + FETCH_DELAY);
+            self.next_fetch_at.get_or_insert(context.now + get_fetch_delay(context));
         }
     }
 
@@ -136,7 +148,20 @@ impl Follower {
             && let Some(source) = self.take_random_source(context)
         {
             self.request_update(context, source);
-            self.next_fetch_at = Some(now + FETCH_INTERVAL);
+            let has_tree = context.directory.has_large_core();
+            self.next_fetch_at =
+                Some(now + if has_tree { TREE_FETCH_INTERVAL } else { FETCH_INTERVAL });
+        }
+    }
+
+    pub fn notify_backup_children(&mut self, context: &mut Context) {
+        let (notified_epoch, notified_at) = self.backup_status;
+        if context.directory.epoch() > notified_epoch
+            && context.now >= notified_at + BACKUP_INTERVAL
+            && !context.tree.backup_children.is_empty()
+        {
+            self.backup_status = (context.directory.epoch(), context.now);
+            context.send_to_peers(context.tree.backup_children.clone(), Message::Status);
         }
     }
 
@@ -253,27 +278,31 @@ impl Follower {
         &mut self,
         context: &mut Context,
         update: &Update,
-        mut neighbours: Vec<PeerId>,
+        neighbours: Vec<PeerId>,
     ) {
-        let directory = context.directory.clone();
+        let (epoch, previous_tree) = (context.directory.epoch(), context.update_tree());
         self.fork = None;
-        self.sources.retain(|_, epoch| *epoch > directory.epoch());
-        self.next_fetch_at = (!self.sources.is_empty()).then_some(context.now + FETCH_DELAY);
-        self.download.take_if(|download| download.prefix.epoch <= directory.epoch());
+        self.sources.retain(|_, claimed_epoch| *claimed_epoch > epoch);
+        self.next_fetch_at =
+            (!self.sources.is_empty()).then_some(context.now + get_fetch_delay(context));
+        self.download.take_if(|download| download.prefix.epoch <= epoch);
 
-        // Authorities decide the epoch themselves, so they come last.
-        let authorities = directory.get_authorities();
-        neighbours.sort_by_cached_key(|&id| (authorities.contains(id), context.generate_nonce()));
-        neighbours.truncate(MAX_NOTIFIED_NEIGHBOURS);
-        let upload = Upload::new(update, context.now);
-        let fan_out = match context.get_own_peer_id() {
-            _ if upload.bytes.len() > MAX_PAYLOAD_BYTES => 0,
-            Some(own_id) if authorities.contains(own_id) => AUTHORITY_FAN_OUT,
-            _ => FOLLOWER_FAN_OUT,
+        let (mut receivers, mut notified) = if context.directory.has_large_core() {
+            // A former child may be removed, or have no connection to its new parents yet.
+            let former_children = previous_tree.map(|tree| tree.children).unwrap_or_default();
+            (Vec::from_iter(&former_children | &context.tree.children), Vec::new())
+        } else {
+            select_receivers(context, neighbours)
         };
-        let follower_count = neighbours.partition_point(|&id| !authorities.contains(id));
-        let notified = neighbours.split_off(fan_out.min(follower_count));
-        context.send_to_peers(neighbours, Message::Chunk(upload.get_chunk(0)));
+        if !receivers.is_empty() {
+            let upload = Upload::new(update, context.now);
+            if upload.bytes.len() > MAX_PAYLOAD_BYTES {
+                receivers.append(&mut notified);
+                notified = receivers;
+            } else {
+                context.send_to_peers(receivers, Message::Chunk(upload.get_chunk(0)));
+            }
+        }
         context.send_to_peers(notified, Message::Status);
     }
 
@@ -282,4 +311,20 @@ impl Follower {
         self.sources.remove(&source);
         Some(source)
     }
+}
+
+/// Splits `neighbours` into those that get an epoch's content, and those that get its number.
+fn select_receivers(
+    context: &mut Context,
+    mut neighbours: Vec<PeerId>,
+) -> (Vec<PeerId>, Vec<PeerId>) {
+    let directory = context.directory.clone();
+    // Authorities decide the epoch themselves, so they come last.
+    let authorities = directory.get_authorities();
+    neighbours.sort_by_cached_key(|&id| (authorities.contains(id), context.generate_nonce()));
+    neighbours.truncate(MAX_NOTIFIED_NEIGHBOURS);
+    let fan_out = if context.is_authority() { AUTHORITY_FAN_OUT } else { FOLLOWER_FAN_OUT };
+    let follower_count = neighbours.partition_point(|&id| !authorities.contains(id));
+    let notified = neighbours.split_off(fan_out.min(follower_count));
+    (neighbours, notified)
 }

@@ -10,6 +10,7 @@ mod contacts;
 mod context;
 mod detector;
 mod dispatch;
+mod flood_tree;
 mod follower;
 mod leaf_probes;
 mod malachite;
@@ -137,6 +138,7 @@ impl DirectoryNode {
                 next_epoch: directory.begin_epoch(0),
                 genesis,
                 directory,
+                tree: Default::default(),
                 min_recovery_count: 0,
                 signature_cache: SignatureCache::default(),
                 now,
@@ -149,6 +151,7 @@ impl DirectoryNode {
                 random_seed: Digest(rng.random()),
             },
         };
+        node.context.update_tree();
         node.update_voter(&saved_inputs);
         node.submitter.update_statement(&mut node.context);
         node.request_missed_epochs();
