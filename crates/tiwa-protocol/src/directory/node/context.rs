@@ -93,6 +93,10 @@ impl Context {
         self.get_own_peer_id().is_some_and(|id| self.directory.get_authorities().contains(id))
     }
 
+    pub fn is_relay(&self) -> bool {
+        self.get_own_peer_id().and_then(|id| self.directory.find_position(id)).is_some()
+    }
+
     /// Makes the tree that of `directory`, and returns the previous one if it may differ.
     pub fn update_tree(&mut self) -> Option<FloodTree> {
         let tree = self.tree.compute_successor(&self.directory, self.get_own_peer_id())?;

@@ -100,6 +100,11 @@ impl DirectoryNode {
             {
                 context.send_message([sender], Message::Status)
             }
+            (Some(sender_id), Message::Submit(entries))
+                if self.voter.is_none() && context.directory.has_large_core() =>
+            {
+                self.forwarder.forward_entries(context, sender_id, entries)
+            }
             (Some(sender_id), Message::SealDemand(configuration)) => {
                 self.reporter.handle_seal_demand(context, sender_id, configuration);
             }
@@ -225,7 +230,7 @@ impl DirectoryNode {
         context.persist_record(&record);
         context.actions.push_back(DirectoryAction::DirectoryUpdated(context.directory.clone()));
         self.follower.handle_epoch(context, &update, self.reporter.get_neighbours());
-        self.submitter.handle_epoch(context);
+        self.submitter.handle_epoch(context, update.base_epoch);
         context.record_log.is_outdated |= has_later_incarnation && !self.submitter.was_announced();
         if self.submitter.was_announced() {
             let clock = self.epoch_clock.get_or_insert_default();

@@ -12,6 +12,7 @@ mod detector;
 mod dispatch;
 mod flood_tree;
 mod follower;
+mod forwarder;
 mod leaf_probes;
 mod malachite;
 mod message;
@@ -95,6 +96,7 @@ pub struct DirectoryNode {
     context: Context,
     bootstrap_keys: Vec<VerifyingKey>,
     follower: Follower,
+    forwarder: forwarder::Forwarder,
     reporter: Reporter,
     rate_voter: rate_votes::RateVoter,
     submitter: Submitter,
@@ -123,6 +125,7 @@ impl DirectoryNode {
             RecordLog::restore_state(genesis.clone(), records)?;
         let mut node = Self {
             follower: Follower::default(),
+            forwarder: Default::default(),
             reporter: Reporter::default(),
             rate_voter: Default::default(),
             submitter: Submitter::new(&config),

@@ -7,6 +7,7 @@ use tiwa_crypto::onion::OnionPublicKey;
 use super::{
     Message, NodeConfig,
     context::Context,
+    forwarder::is_forwardable,
     message::{PayloadBudget, take_payload},
 };
 use crate::{
@@ -22,6 +23,14 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(700);
 /// Longer than an inclusion takes in a large network, where each retry opens two connections.
 const RELAYED_RETRY_STEP: Duration = Duration::from_secs(3);
 const MAX_RELAYED_RETRY_INTERVAL: Duration = Duration::from_secs(12);
+/// With a large core, an entry is repeated only after this many epochs that had room for it, or after
+/// [`BACKLOG_TIMEOUT`]. Repeats would otherwise grow with the backlog that delays it.
+const MISSED_EPOCH_COUNT: u64 = 2;
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(20);
+/// An epoch that changes this many rows may have been full.
+const FULL_EPOCH_ROW_COUNT: usize = 150;
+/// The attempts that go through a parent in the tree.
+const FORWARDED_ATTEMPT_COUNT: u32 = 2;
 const MAX_TRACKED_ONION_KEYS: usize = 64;
 /// Longer than a restart of the first issuer. Each promotion divides the users by voucher key.
 const ISSUER_PROMOTION_DELAY_MS: u64 = 30_000;
@@ -51,6 +60,8 @@ pub enum Membership {
 struct Retry {
     due_at: MonotonicTime,
     attempt_index: u32,
+    /// The epochs with room since the last transmission.
+    missed_epoch_count: u64,
 }
 
 pub(super) struct Submitter {
@@ -145,7 +156,11 @@ impl Submitter {
         }
         let mut budget = PayloadBudget::default();
         let is_due = |(retry, entry): &mut (Retry, Entry)| {
-            context.now >= retry.due_at && budget.add_entry(entry)
+            let may_be_queued = retry.missed_epoch_count < MISSED_EPOCH_COUNT
+                && matches!(entry, Entry::Activation(_))
+                && context.directory.has_large_core();
+            let delay = if may_be_queued { BACKLOG_TIMEOUT } else { Duration::ZERO };
+            context.now >= retry.due_at + delay && budget.add_entry(entry)
         };
         let (retries, entries): (Vec<_>, Vec<_>) = self.sent_entries.extract_if(.., is_due).unzip();
         if let Some(attempt_index) = retries.iter().map(|retry| retry.attempt_index).max() {
@@ -153,8 +168,18 @@ impl Submitter {
         }
     }
 
-    pub fn handle_epoch(&mut self, context: &mut Context) {
+    pub fn handle_epoch(&mut self, context: &mut Context, previous_epoch: u64) {
         self.sent_entries.retain(|(_, entry)| context.validate_entry(entry).is_ok());
+        if !self.sent_entries.is_empty() {
+            let (directory, first_epoch) = (&context.directory, previous_epoch + 1);
+            let row_count = directory.shards.iter_modified(first_epoch).count()
+                + directory.peers.iter_modified(first_epoch).count();
+            let full_count = (row_count / FULL_EPOCH_ROW_COUNT) as u64;
+            let missed_count = (directory.epoch() - previous_epoch).saturating_sub(full_count);
+            for (retry, _) in &mut self.sent_entries {
+                retry.missed_epoch_count += missed_count;
+            }
+        }
         self.update_statement(context);
     }
 
@@ -282,11 +307,24 @@ impl Submitter {
 }
 
 fn send_submission(context: &mut Context, entries: Vec<Entry>, attempt_index: u32) -> Retry {
-    context.send_to_contacts(attempt_index, Message::Submit(entries));
+    // A relay is connected to every authority.
+    let (parents, is_relay) = (&context.tree.parents, context.is_relay());
+    if attempt_index < FORWARDED_ATTEMPT_COUNT
+        && !is_relay
+        && !parents.is_empty()
+        && is_forwardable(&entries)
+    {
+        // A silent peer has 8 s to resume, which leaves no time for a second attempt.
+        let parent_count = if matches!(entries[..], [Entry::Statement(_)]) { 2 } else { 1 };
+        let parents = parents.iter().cycle().skip(attempt_index as usize).take(parent_count);
+        context.send_to_peers(Vec::from_iter(parents.copied()), Message::Submit(entries));
+    } else {
+        context.send_to_contacts(attempt_index, Message::Submit(entries));
+    }
     let attempt_index = attempt_index.saturating_add(1);
     let interval = match context.is_relaying_required() {
         true => (RELAYED_RETRY_STEP * attempt_index).min(MAX_RELAYED_RETRY_INTERVAL),
         false => RETRY_INTERVAL,
     };
-    Retry { due_at: context.now + interval, attempt_index }
+    Retry { due_at: context.now + interval, attempt_index, missed_epoch_count: 0 }
 }
