@@ -12,6 +12,9 @@ use super::{
 const MAX_LOG_TIME_STEP_MS: u64 = 4_000;
 /// Follows about 6 s of detection.
 const REMOVAL_TIMEOUT_MS: u64 = 8_000;
+/// With a large core, removal also waits for the time of this many epochs like the current one. A peer
+/// must receive the verdict, and its statement must be included.
+const REMOVAL_EPOCH_COUNT: u64 = 5;
 const MASS_SILENCE_REMOVAL_TIMEOUT_MS: u64 = 110_000;
 const MIN_FORMER_PEERS: usize = 128;
 const MAX_FORMER_PEERS: usize = 8_192;
@@ -55,7 +58,10 @@ impl Directory {
         for entry in entries {
             next.apply_entry(entry, cache)?;
         }
-        next.advance_peers();
+        if next.has_rules_v5() {
+            next.penalize_returned_peers(self);
+        }
+        next.advance_peers(next.log_time_ms() - self.log_time_ms());
         next.expire_penalties();
         if next.get_rules_v2_epoch().is_some() {
             next.balance_guards();
@@ -184,7 +190,12 @@ impl Directory {
     }
 
     /// Applies timeouts, assigns placement seeds, and completes the drains of peers that hold no seat.
-    fn advance_peers(&mut self) {
+    /// This epoch has advanced the log time by `step_ms`.
+    fn advance_peers(&mut self, step_ms: u64) {
+        let removal_timeout_ms = match self.has_rules_v5() && self.has_large_core() {
+            true => REMOVAL_TIMEOUT_MS.max(REMOVAL_EPOCH_COUNT * step_ms),
+            false => REMOVAL_TIMEOUT_MS,
+        };
         let silent_count =
             self.iter_peers().filter(|(_, peer)| peer.status == PeerStatus::Silent).count();
         let is_mass_silence =
@@ -192,7 +203,8 @@ impl Directory {
         let changed_peers: Vec<_> = self
             .iter_unremoved_peers()
             .filter_map(|(peer_id, peer)| {
-                let advanced = self.advance_peer(peer_id, peer.clone(), is_mass_silence);
+                let advanced =
+                    self.advance_peer(peer_id, peer.clone(), is_mass_silence, removal_timeout_ms);
                 (advanced != *peer).then_some((peer_id, advanced))
             })
             .collect();
@@ -201,7 +213,13 @@ impl Directory {
         }
     }
 
-    fn advance_peer(&self, peer_id: PeerId, mut peer: PeerInfo, is_mass_silence: bool) -> PeerInfo {
+    fn advance_peer(
+        &self,
+        peer_id: PeerId,
+        mut peer: PeerInfo,
+        is_mass_silence: bool,
+        removal_timeout_ms: u64,
+    ) -> PeerInfo {
         let log_time_ms = self.header.log_time_ms;
         peer.slow_until_ms.take_if(|until_ms| *until_ms <= log_time_ms);
         if !peer.has_placement_seed() && peer.admitted_ms < log_time_ms {
@@ -213,7 +231,7 @@ impl Directory {
             let timeout_ms = if peer.is_removal_deferred {
                 MASS_SILENCE_REMOVAL_TIMEOUT_MS
             } else {
-                REMOVAL_TIMEOUT_MS
+                removal_timeout_ms
             };
             if log_time_ms >= peer.status_changed_ms + timeout_ms {
                 peer.set_status(PeerStatus::Removed, log_time_ms);

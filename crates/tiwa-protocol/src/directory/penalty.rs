@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Directory, PeerId, PeerStatus,
+    Directory, PeerId, PeerInfo, PeerStatus, Role,
     extension::{ExtensionRow, TableId},
 };
 use crate::placement::{Placement, ShardId};
@@ -23,6 +23,8 @@ const MIN_SHED_INTERVAL_MS: u64 = 120_000;
 /// Limits how far a hostile committee, or an overload of the whole network, can narrow placement.
 const PEERS_PER_PENALTY: usize = 50;
 const MIN_PENALTY_LIMIT: usize = 4;
+/// A peer that has been silent or removed for longer has not merely stalled.
+const MAX_STALL_MS: u64 = 600_000;
 
 /// A period in which placement gives a peer no further seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,32 @@ impl Directory {
             }
             self.start_penalty(peer_id, 0);
         }
+    }
+
+    /// With a large core, penalizes each peer that has returned from a silence in `previous`. Its seats
+    /// have started to move, and would otherwise move back and forth with every stall.
+    pub(super) fn penalize_returned_peers(&mut self, previous: &Self) {
+        let has_returned = |&(peer_id, peer): &(PeerId, &PeerInfo)| {
+            (peer.role, peer.status) == (Role::Storage, PeerStatus::Active)
+                && previous.get_known_peer(peer_id).is_some_and(|earlier| {
+                    earlier.status != PeerStatus::Active
+                        && !earlier.is_removal_deferred
+                        && self.log_time_ms() < earlier.status_changed_ms + MAX_STALL_MS
+                })
+        };
+        let peers = self.peers.iter_modified(self.epoch()).map(|(key, peer)| (PeerId(key), peer));
+        for peer_id in Vec::from_iter(peers.filter(has_returned).map(|(peer_id, _)| peer_id)) {
+            let penalty = self.get_penalty(peer_id);
+            if self.has_large_core() && (penalty.is_some() || !self.is_at_penalty_limit()) {
+                self.start_penalty(peer_id, penalty.map_or(0, |penalty| penalty.shed_level));
+            }
+        }
+    }
+
+    /// Whether the penalty of `peer_id` is that of a return from silence.
+    pub(super) fn has_returned_recently(&self, peer_id: PeerId) -> bool {
+        (self.get_penalty(peer_id).zip(self.get_peer(peer_id)))
+            .is_some_and(|(penalty, peer)| penalty.started_ms == peer.status_changed_ms)
     }
 
     pub(super) fn expire_penalties(&mut self) {

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT};
 
 use super::{
-    Candidate, Configuration, ConfigurationId, MAX_SEATS_PER_GROUP, MAX_SKIPPED_PEERS, Seat,
-    ShardId, compute_score, derive_committee_key, select_committee,
+    Candidate, Configuration, ConfigurationId, MAX_SEATS_PER_GROUP, MAX_SKIPPED_PEERS, QUORUM,
+    Seat, ShardId, compute_score, derive_committee_key, select_committee,
 };
 use crate::directory::{Directory, PeerId, PeerStatus};
 
@@ -43,6 +43,11 @@ impl Placement {
     /// If `shard` is not below [`Directory::shard_count`].
     pub fn compute(directory: &Directory, shard: ShardId, skipped: &[PeerId]) -> Self {
         let active = directory.get_configuration(shard);
+        if skipped.is_empty() && is_awaiting_two_members(directory, &active) {
+            let id = ConfigurationId { number: active.id.number + 1, ..active.id };
+            let (base, joins) = (Configuration { id, ..active }, BTreeMap::new());
+            return Self { base, joins, leaving: BTreeSet::new(), is_settled: true };
+        }
         let (candidates, deferred) =
             (directory.get_candidates(), find_deferred_member(directory, &active));
         let is_usable =
@@ -175,6 +180,20 @@ pub(super) fn find_deferred_member(
         && peer.drain.is_none()
         && (peer_count <= MAX_PEERS_FOR_LATE_REPAIR || peer.is_removal_deferred);
     is_deferred.then(|| Candidate::new(peer_id, peer))
+}
+
+/// With a large core, 2 members in a mass silence stay while the other 7 serve, and no join starts.
+/// A cut-off fifth of the peers would otherwise move the seats of 30% of the shards, and then back.
+fn is_awaiting_two_members(directory: &Directory, active: &Configuration) -> bool {
+    let mut deferred_count = 0;
+    let are_seats_kept = active.seats.iter().all(|seat| {
+        let peer = directory.get_listed_peer(seat.peer_id);
+        deferred_count += usize::from(peer.is_removal_deferred);
+        peer.incarnation.max(1) == seat.incarnation
+            && (peer.is_removal_deferred
+                || (peer.status == PeerStatus::Active && !directory.has_link_outage(seat.peer_id)))
+    });
+    are_seats_kept && deferred_count == SHARE_COUNT - QUORUM && directory.has_large_core()
 }
 
 fn has_room(committee: &[Candidate], peer: &Candidate) -> bool {

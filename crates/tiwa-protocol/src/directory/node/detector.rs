@@ -25,6 +25,11 @@ pub const SEAL_DEMAND_REPORTER_COUNT: usize = 3;
 pub const SEAL_VERDICT_REPORTER_COUNT: usize = 5;
 /// Probes are counted, not timed, so that a pause of this authority accuses no peer.
 const SILENCE_PROBE_COUNT: u32 = 6;
+/// For a peer that has recently returned from silence. It has probably stalled again, and each
+/// verdict would move more of its seats.
+const REPEATED_SILENCE_PROBE_COUNT: u32 = 24;
+/// With a large core, an attestation is repeated after 1, 2 and 4 ticks, and then at this interval.
+const TICKS_PER_REPEATED_ATTESTATION: u32 = 8;
 const SEAL_DEMAND_COUNT: u32 = 20;
 /// A member gets one further tick for this many simultaneous demands.
 const SEAL_DEMANDS_PER_TICK: u32 = 2;
@@ -42,6 +47,8 @@ struct Investigation {
     /// The log time at which the accused peer last became active.
     active_since_ms: u64,
     probe_count: u32,
+    /// The ticks at which this authority could have attested.
+    confirmed_tick_count: u32,
     /// The highest number of simultaneous seal demands on the accused peer.
     max_demand_count: u32,
     attestations: BTreeMap<PeerId, Attestation>,
@@ -213,12 +220,15 @@ impl FailureDetector {
         self.tick_count += 1;
         self.stall_counts.clear();
         self.update_investigations(context);
-        let mut attestations = Vec::new();
+        let (mut attestations, has_large_core) = (Vec::new(), context.directory.has_large_core());
         for (&finding, investigation) in &mut self.investigations {
             let required_probe_count = match finding {
                 Finding::Silent(peer_id) => {
                     context.send_to_peers([peer_id], Message::Probe);
-                    SILENCE_PROBE_COUNT
+                    match context.directory.has_returned_recently(peer_id) {
+                        true => REPEATED_SILENCE_PROBE_COUNT,
+                        false => SILENCE_PROBE_COUNT,
+                    }
                 }
                 Finding::SealWithheld(peer_id, configuration) => {
                     // A member that restarts or resumes gets the full time to answer, once.
@@ -245,9 +255,16 @@ impl FailureDetector {
             if investigation.probe_count < required_probe_count {
                 investigation.probe_count += 1;
             } else if attestations.len() < MAX_ATTESTATIONS_PER_MESSAGE {
-                let attestation =
-                    Attestation::sign(&context.directory, finding, &context.identity_key);
-                attestations.push((finding, attestation));
+                investigation.confirmed_tick_count += 1;
+                let tick_count = investigation.confirmed_tick_count;
+                if tick_count.is_power_of_two()
+                    || tick_count.is_multiple_of(TICKS_PER_REPEATED_ATTESTATION)
+                    || !has_large_core
+                {
+                    let attestation =
+                        Attestation::sign(&context.directory, finding, &context.identity_key);
+                    attestations.push((finding, attestation));
+                }
             }
         }
         if !attestations.is_empty() {
@@ -272,10 +289,14 @@ impl FailureDetector {
             }
             _ => None,
         });
-        let suspects: SuspectList = suspects.collect();
+        let mut suspects: SuspectList = suspects.collect();
         let mut reported: BTreeSet<_> = suspects.keys().copied().collect();
-        relay_suspects(context, suspects);
         suspicions.retain(|&finding, reporters| has_enough_reports(directory, finding, reporters));
+        // Only relays watch the other peers, and in a large core they report to every authority.
+        let has_large_core = directory.has_large_core();
+        suspects
+            .retain(|&peer_id, _| !has_large_core || directory.find_position(peer_id).is_some());
+        relay_suspects(context, suspects);
         for peer_id in self.relayed_suspects.list_reported_peers(context) {
             suspicions.entry(Finding::Silent(peer_id)).or_default();
         }

@@ -396,7 +396,7 @@ impl DirectoryNode {
         observed_at: MonotonicTime,
     ) {
         let findings = seals.iter().map(|&(member, id)| Finding::SealWithheld(member, id));
-        self.reporter.missing_seals = (observed_at, findings.collect());
+        self.reporter.set_missing_seals(findings, observed_at);
     }
 
     /// Returns the next action.

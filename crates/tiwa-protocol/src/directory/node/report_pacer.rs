@@ -64,6 +64,8 @@ impl ReportPacer {
         (self.sent_at, self.attempt_index) = (context.now, attempt_index);
         let is_silence =
             findings.iter().chain(&previous).all(|it| matches!(it, Finding::Silent(_)));
-        Some(if is_silence { Audience::Contacts } else { Audience::Authorities })
+        // A relay is connected to every authority, and each of those then counts the groups itself.
+        let is_connected = context.directory.has_large_core() && context.is_relay();
+        Some(if is_silence && !is_connected { Audience::Contacts } else { Audience::Authorities })
     }
 }

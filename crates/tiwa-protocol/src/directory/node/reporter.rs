@@ -19,6 +19,14 @@ use crate::{
 
 /// A quiet neighbour is probed, so an unpadded link needs no keep-alive of its own.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// With a large core, a leaf or a guard waits this long for a relay that the core watches well enough.
+/// Over a hundred of them would otherwise connect to the authorities for each failed relay.
+const WATCHED_RELAY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The groups among a relay's linked relays that leave 3 if those of 2 fail.
+const MIN_WATCHING_GROUPS: usize = 5;
+/// With a large core, a seal must be missing for this long. A report opens 13 connections, and on a
+/// congested network most handoffs lack a seal for a while.
+const SEAL_REPORT_DELAY: Duration = Duration::from_secs(6);
 /// Probes are counted, not timed, so that a pause of this peer accuses no neighbour.
 const MAX_UNANSWERED_PROBES: u32 = 4;
 /// The driver cannot answer a demand before its peer is announced, or while its queue is full.
@@ -49,13 +57,24 @@ pub(super) struct Reporter {
     silent_peers: Vec<PeerId>,
     /// When a relay next opens or refreshes its connections to the authorities.
     keep_alive_at: MonotonicTime,
-    /// The time of the observation, and at most one finding for each seat in the shard table.
-    pub missing_seals: (MonotonicTime, BTreeSet<Finding>),
+    /// At most one finding for each seat in the shard table, with the time of its first observation.
+    missing_seals: BTreeMap<Finding, MonotonicTime>,
+    seals_observed_at: MonotonicTime,
     /// At most one for each seat of this peer.
     seal_demands: BTreeMap<ConfigurationId, SealDemand>,
     /// The number of ticks since the last one without a finding.
     report_count: u32,
     pacer: ReportPacer,
+}
+
+/// Whether this peer is no relay, and the linked relays of `peer_id` suffice to report its silence.
+fn is_left_to_core(context: &Context, peer_id: PeerId) -> bool {
+    let directory = &context.directory;
+    directory.has_large_core() && !context.is_relay() && {
+        let relays = directory.list_core_neighbors(peer_id).into_iter();
+        let relays = relays.filter_map(|id| directory.get_peer(id)).filter(|it| it.is_reachable());
+        BTreeSet::from_iter(relays.map(|relay| relay.group)).len() >= MIN_WATCHING_GROUPS
+    }
 }
 
 impl Reporter {
@@ -83,6 +102,17 @@ impl Reporter {
         }
     }
 
+    pub fn set_missing_seals(
+        &mut self,
+        findings: impl Iterator<Item = Finding>,
+        observed_at: MonotonicTime,
+    ) {
+        let get_first_time =
+            |finding| self.missing_seals.get(&finding).copied().unwrap_or(observed_at);
+        self.missing_seals = findings.map(|finding| (finding, get_first_time(finding))).collect();
+        self.seals_observed_at = observed_at;
+    }
+
     /// Reports a new stall at once, since circuits are lost until the verdict.
     pub fn set_stalled_peers(&mut self, context: &mut Context, peer_ids: Vec<PeerId>) {
         let has_new_peer = peer_ids.iter().any(|id| !self.stalled_peers.contains(id));
@@ -99,7 +129,10 @@ impl Reporter {
         for (&peer_id, neighbour) in &mut self.neighbours {
             if !directory.get_peer(peer_id).is_some_and(PeerInfo::is_reachable) {
                 neighbour.probe_count = 0;
-            } else if context.now >= neighbour.last_received_at + PROBE_TIMEOUT {
+            } else if context.now >= neighbour.last_received_at + PROBE_TIMEOUT
+                && (context.now >= neighbour.last_received_at + WATCHED_RELAY_TIMEOUT
+                    || !is_left_to_core(context, peer_id))
+            {
                 context.send_to_peers([peer_id], Message::Probe);
                 if neighbour.probe_count < MAX_UNANSWERED_PROBES {
                     neighbour.probe_count += 1;
@@ -109,7 +142,7 @@ impl Reporter {
             }
         }
         self.seal_demands.retain(|&configuration, _| directory.is_member(own_id, configuration));
-        if context.now >= self.keep_alive_at && directory.find_position(own_id).is_some() {
+        if context.now >= self.keep_alive_at && context.is_relay() {
             self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL;
             context.send_to_authorities(Message::Status);
         }
@@ -123,10 +156,13 @@ impl Reporter {
             |id: &PeerId| context.directory.list_monitoring_relays(*id).contains(&own_id);
         let stalls = self.stalled_peers.iter().copied().filter(is_monitored).map(Finding::Stalled);
         let delays = self.slow_peers.iter().copied().filter(is_monitored).map(Finding::Slow);
-        let (observed_at, missing_seals) = &self.missing_seals;
-        let seals =
-            missing_seals.iter().filter(|_| context.now < *observed_at + MISSING_SEAL_LIFETIME);
-        let others = stalls.chain(delays).chain(seals.copied()).filter(has_effect);
+        let has_delay = !self.missing_seals.is_empty() && context.directory.has_large_core();
+        let delay = if has_delay { SEAL_REPORT_DELAY } else { Duration::ZERO };
+        let seals = self.missing_seals.iter().filter(|&(_, &first_observed_at)| {
+            context.now < self.seals_observed_at + MISSING_SEAL_LIFETIME
+                && self.seals_observed_at >= first_observed_at + delay
+        });
+        let others = stalls.chain(delays).chain(seals.map(|(&it, _)| it)).filter(has_effect);
         let silences = self.silent_peers.iter().copied().map(Finding::Silent);
         silences.chain(others).take(MAX_FINDINGS_PER_REPORT).collect()
     }
