@@ -45,6 +45,8 @@ const DIRECTORY_LINK: LinkOptions = LinkOptions {
     silence_timeout: Duration::from_secs(12),
     heartbeat_interval: Some(Duration::from_secs(4)),
 };
+const UNLISTED_LINK: LinkOptions =
+    LinkOptions { max_message_bytes: directory::MAX_UNLISTED_MESSAGE_BYTES, ..DIRECTORY_LINK };
 const HANDOFF_LINK: LinkOptions = LinkOptions {
     max_message_bytes: handoff::MAX_PEER_MESSAGE_BYTES,
     max_queued_bytes: 2 * handoff::MAX_PEER_MESSAGE_BYTES,
@@ -152,7 +154,7 @@ impl DirectLinks {
         let directory = self.context.view.borrow().directory.clone();
         let options = match channel {
             _ if directory.find_peer(&remote_key).is_some() => get_link_options(channel),
-            DirectChannel::Directory => DIRECTORY_LINK,
+            DirectChannel::Directory => UNLISTED_LINK,
             DirectChannel::Handoff if directory.find_known_peer(&remote_key).is_some() => {
                 FORMER_PEER_LINK
             }

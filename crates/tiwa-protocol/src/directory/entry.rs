@@ -13,7 +13,7 @@ use tiwa_crypto::{
 use super::{
     AuthorityProof, CertifiedGroups, CodeRevocation, Credential, CredentialV1, DelegateList,
     Designation, Directory, Group, GroupId, IssuerInfo, JoinTicket, LinkRate, PROTOCOL_VERSION,
-    PeerId, Revocation, StableAddresses, Utilization,
+    PeerId, Revocation, SilenceList, StableAddresses, Utilization,
 };
 use crate::placement::{Configuration, ConfigurationId};
 
@@ -49,6 +49,8 @@ pub enum Entry {
     Delegates(DelegateList),
     /// Signed by the code's group, or by one of its delegates.
     CodeRevocation(CodeRevocation),
+    /// The lists of a quorum of authorities, by signer.
+    Silences(BTreeMap<PeerId, SilenceList>),
 }
 
 /// What a peer states about itself.

@@ -105,6 +105,9 @@ impl Directory {
         let epoch = self.epoch();
         match self.compute_change(entry, cache)? {
             Change::Peer(peer_id, peer) => self.set_peer(peer_id, peer),
+            Change::Peers(peers) => {
+                peers.into_iter().for_each(|(id, peer)| self.set_peer(id, peer))
+            }
             Change::IssuerFailed(peer_id, peer, is_failed) => {
                 self.set_peer(peer_id, peer);
                 self.set_issuer_failed(peer_id, is_failed);

@@ -45,6 +45,7 @@ mod rollback;
 mod rules;
 mod rules_v1;
 mod signature_cache;
+mod silence_list;
 mod stable_address;
 mod state;
 mod sync;
@@ -79,9 +80,9 @@ pub use join_code::{JoinCode, JoinTicket, MalformedJoinCode};
 pub use link_rate::{LinkRate, Utilization};
 pub use node::{
     Block, ClockReading, ClockReport, CompactProposal, ConsensusMessage, DirectoryAction,
-    DirectoryNode, Envelope, MAX_MESSAGE_BYTES, Membership, Message, NodeConfig, Proposal,
-    SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, UpdateChunk, Vote,
-    count_seal_reporters, encode_rejoin_record,
+    DirectoryNode, Envelope, MAX_MESSAGE_BYTES, MAX_UNLISTED_MESSAGE_BYTES, Membership, Message,
+    NodeConfig, Proposal, SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, UpdateChunk,
+    Vote, count_seal_reporters, encode_rejoin_record,
 };
 pub use parameters::{Group, GroupId, PROTOCOL_VERSION};
 pub use peer::{DrainReason, PeerId, PeerInfo, PeerStatus, Role};
@@ -93,6 +94,7 @@ pub use relays::{EXIT_COUNT, PeerClass};
 pub use revocation::Revocation;
 pub use rollback::{LogOutage, RollbackProof};
 pub use rules_v1::CredentialV1;
+pub use silence_list::SilenceList;
 pub use stable_address::{MAX_STABLE_ADDRESSES, StableAddresses};
 pub use state::{ActivationRecord, Directory};
 pub use sync::{

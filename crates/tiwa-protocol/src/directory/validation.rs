@@ -23,7 +23,7 @@ use crate::placement::{ConfigurationId, QUORUM, ShardId, find_activated_target};
 /// Most epochs between the one that an entry names and the one that includes it.
 pub const MAX_ENTRY_AGE_EPOCHS: u64 = 4096;
 
-const MAX_ATTESTATION_AGE_MS: u64 = 10_000;
+pub(super) const MAX_ATTESTATION_AGE_MS: u64 = 10_000;
 /// Keeps a reachable peer that withheld a seal from returning before its shards are repaired.
 const SUSPENSION_MS: u64 = 300_000;
 
@@ -93,6 +93,7 @@ pub enum EntryError {
 /// The effect of a valid entry.
 pub(super) enum Change {
     Peer(PeerId, PeerInfo),
+    Peers(Vec<(PeerId, PeerInfo)>),
     IssuerFailed(PeerId, PeerInfo, bool),
     IssuerPromotion(PeerId, PeerInfo),
     VoucherGeneration(PeerId, PeerInfo),
@@ -133,6 +134,7 @@ impl Directory {
             Entry::Statement(statement) => self.validate_statement(statement, cache),
             Entry::Activation(activation) => self.validate_activation(activation, cache),
             Entry::Verdict(verdict) => self.validate_verdict(verdict, cache),
+            Entry::Silences(lists) => self.validate_silences(lists, cache),
             Entry::GroupDecision(decision) => self.validate_decision(decision, cache),
             Entry::Revocation(revocation) => self.validate_revocation(revocation, cache),
             Entry::Designation(designation) => self.validate_designation(designation, cache),

@@ -107,7 +107,7 @@ fn joiner_downloads_an_update_of_several_chunks_despite_loss() {
     let mut network = Network::start_authorities(Fixture::new(1_200, 5));
     assert!(
         encode_response(&network.get_latest_epoch(), &network.fixture.genesis).len()
-            > MAX_MESSAGE_BYTES
+            > MAX_UNLISTED_MESSAGE_BYTES
     );
     network.loss_probability = 0.2;
     network.start_joiner(GroupId(0));
@@ -116,7 +116,7 @@ fn joiner_downloads_an_update_of_several_chunks_despite_loss() {
 
 #[test]
 fn forged_download_does_not_block_the_catch_up_of_an_authority() {
-    const CHUNK_BYTES: usize = MAX_MESSAGE_BYTES - 4096;
+    const CHUNK_BYTES: usize = MAX_UNLISTED_MESSAGE_BYTES - 4096;
     const CHUNK_COUNT: usize = 14;
     static FETCHED_OFFSET: AtomicUsize = AtomicUsize::new(0);
     let mut network = Network::start_peers(16, 6);

@@ -92,7 +92,7 @@ impl Block {
         directory: &Directory,
         cache: &mut SignatureCache,
     ) -> Option<Directory> {
-        let mut budget = PayloadBudget::default();
+        let mut budget = PayloadBudget::for_block(directory);
         let is_valid = self.clock_readings.len() >= directory.get_authorities().get_quorum()
             && self.entries.iter().all(|entry| budget.add_entry(entry))
             && self

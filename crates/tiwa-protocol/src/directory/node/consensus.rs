@@ -16,6 +16,7 @@ use tiwa_crypto::hash::Digest;
 use super::{
     Block, CompactProposal, ConsensusMessage, Message, Proposal, Vote,
     block::is_prevote_quorum,
+    compact_proposal::EntryName,
     context::Context,
     malachite::{
         BftContext, BftProposal, BftVote, EpochHash, Height, Validators, get_round_number,
@@ -26,11 +27,10 @@ use super::{
 };
 use crate::{
     directory::{AUTHORITY_COUNT, Ballot, Certificate, Directory, PeerId, VoteKind},
-    placement::ShardId,
     time::MonotonicTime,
 };
 
-/// The requests for activations that one authority has answered in a round. Each may cost a block.
+/// The requests of one authority that are answered in a round. Each may cost a block.
 const MAX_ANSWERS_PER_ROUND: u32 = 4;
 
 /// An authenticated input. Replaying the inputs restores the round, the lock and the own votes.
@@ -51,9 +51,9 @@ pub(super) struct Consensus {
     blocks: BTreeMap<Digest, (Block, Directory)>,
     proposed_rounds: BTreeSet<u32>,
     own_proposal: Option<Proposal>,
-    /// The shards whose activations the other authorities may lack.
-    recent_shards: BTreeSet<ShardId>,
-    /// By the authority that has asked for activations in the current round.
+    /// The entries of `own_proposal` that the other authorities may lack.
+    recent_entries: BTreeSet<EntryName>,
+    /// By the authority that has asked for entries or a lock in the current round.
     answer_counts: BTreeMap<PeerId, u32>,
     /// The latest block that another authority showed with a quorum of prevotes.
     received_lock: Option<(Block, Certificate)>,
@@ -83,7 +83,7 @@ impl Consensus {
             blocks: BTreeMap::new(),
             proposed_rounds: BTreeSet::new(),
             own_proposal: None,
-            recent_shards: BTreeSet::new(),
+            recent_entries: BTreeSet::new(),
             answer_counts: BTreeMap::new(),
             received_lock: None,
             lock_senders: BTreeSet::new(),
@@ -126,9 +126,9 @@ impl Consensus {
         &mut self,
         context: &mut Context,
         block: Block,
-        recent_shards: BTreeSet<ShardId>,
+        recent_entries: BTreeSet<EntryName>,
     ) {
-        self.recent_shards = recent_shards;
+        self.recent_entries = recent_entries;
         let proposal = self.repeat_latest_lock().unwrap_or(Proposal {
             round: self.get_round(),
             block,
@@ -157,34 +157,61 @@ impl Consensus {
         proposal: CompactProposal,
     ) {
         let round = proposal.round;
-        match self.is_proposal_expected(sender, round).then(|| proposal.restore_entries(pool)) {
-            Some(Ok(proposal)) => self.handle_proposal(context, sender, proposal),
-            Some(Err(shards)) if !shards.is_empty() => {
-                let message = ConsensusMessage::MissingActivations(round, shards);
+        if !self.is_proposal_expected(sender, round) {
+            return;
+        }
+        match proposal.restore_entries(&context.directory, pool) {
+            Ok(proposal) => self.handle_proposal(context, sender, proposal),
+            Err(names) if names.is_empty() => {}
+            Err(names) => {
+                let message = ConsensusMessage::MissingEntries(round, names);
                 context.send_to_peers([sender], Message::Consensus(message));
             }
-            _ => {}
         }
     }
 
-    pub fn send_missing_activations(
+    pub fn send_missing_entries(
         &mut self,
         context: &mut Context,
         sender: PeerId,
         round: u32,
-        shards: Vec<ShardId>,
+        names: &BTreeSet<EntryName>,
     ) {
-        let answer_count = self.answer_counts.entry(sender).or_default();
-        if let Some(proposal) = self.own_proposal.as_ref().filter(|own| own.round == round)
-            && *answer_count < MAX_ANSWERS_PER_ROUND
+        if self.admit_request(sender)
+            && let Some(proposal) = self.own_proposal.as_ref().filter(|own| own.round == round)
         {
-            *answer_count += 1;
-            let shards = BTreeSet::from_iter(shards);
-            let message = proposal.compact_entries(|shard, _| {
-                shards.contains(&shard) || self.recent_shards.contains(&shard)
-            });
+            let message = proposal.create_message(&self.recent_entries, names);
             context.send_to_peers([sender], Message::Consensus(message));
         }
+    }
+
+    pub fn handle_lock_certificate(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        prevotes: Certificate,
+    ) {
+        match prevotes.ballot.epoch_hash.and_then(|hash| self.blocks.get(&hash)) {
+            Some((block, _)) => self.handle_lock(context, sender, block.clone(), prevotes),
+            None => {
+                context.send_to_peers([sender], Message::Consensus(ConsensusMessage::MissingLock))
+            }
+        }
+    }
+
+    pub fn send_missing_lock(&mut self, context: &mut Context, sender: PeerId) {
+        if self.admit_request(sender)
+            && let Some((block, prevotes)) = self.find_own_lock()
+        {
+            let message = ConsensusMessage::Lock(block, prevotes);
+            context.send_to_peers([sender], Message::Consensus(message));
+        }
+    }
+
+    fn admit_request(&mut self, sender: PeerId) -> bool {
+        let answer_count = self.answer_counts.entry(sender).or_default();
+        *answer_count = answer_count.saturating_add(1);
+        *answer_count <= MAX_ANSWERS_PER_ROUND
     }
 
     fn is_proposal_expected(&self, sender: PeerId, round: u32) -> bool {
@@ -194,7 +221,7 @@ impl Consensus {
     }
 
     fn create_proposal_message(&self, proposal: &Proposal) -> ConsensusMessage {
-        proposal.create_message(|shard| self.recent_shards.contains(&shard))
+        proposal.create_message(&self.recent_entries, &BTreeSet::new())
     }
 
     /// Faulty authorities can show a quorum of prevotes to one honest authority alone, which then
@@ -259,8 +286,14 @@ impl Consensus {
                 && ballot.round > 0
                 && let Some((block, prevotes)) = self.find_own_lock()
             {
-                let message = Message::Consensus(ConsensusMessage::Lock(block, prevotes));
-                context.send_to_peers([self.get_proposer(ballot.round + 1)], message);
+                let message = match block.is_short() {
+                    true => ConsensusMessage::Lock(block, prevotes),
+                    false => ConsensusMessage::LockCertificate(prevotes),
+                };
+                context.send_to_peers(
+                    [self.get_proposer(ballot.round + 1)],
+                    Message::Consensus(message),
+                );
             }
             self.apply_input(context, &input, &mut inputs);
             messages.extend(match &input {

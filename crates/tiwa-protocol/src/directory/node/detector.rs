@@ -7,6 +7,7 @@ use super::{
     context::Context,
     leaf_probes::LeafProbes,
     rate_votes::RateVotes,
+    silence_lists::SilenceLists,
     suspects::{RelayedSuspects, SuspectList, relay_suspects},
 };
 use crate::{
@@ -61,6 +62,7 @@ type Reports = BTreeMap<PeerId, (MonotonicTime, Vec<Finding>)>;
 pub(super) struct FailureDetector {
     reports: Reports,
     pub relayed_suspects: RelayedSuspects,
+    pub silence_lists: SilenceLists,
     rate_votes: RateVotes,
     leaf_probes: LeafProbes,
     investigations: BTreeMap<Finding, Investigation>,
@@ -220,7 +222,9 @@ impl FailureDetector {
         self.tick_count += 1;
         self.stall_counts.clear();
         self.update_investigations(context);
-        let (mut attestations, has_large_core) = (Vec::new(), context.directory.has_large_core());
+        let (mut attestations, has_large_core) =
+            (Vec::new(), context.directory.has_rules_v5() && context.directory.has_large_core());
+        let mut silent_peers = Vec::new();
         for (&finding, investigation) in &mut self.investigations {
             let required_probe_count = match finding {
                 Finding::Silent(peer_id) => {
@@ -254,6 +258,8 @@ impl FailureDetector {
             };
             if investigation.probe_count < required_probe_count {
                 investigation.probe_count += 1;
+            } else if let (Finding::Silent(peer_id), true) = (finding, has_large_core) {
+                silent_peers.push(peer_id);
             } else if attestations.len() < MAX_ATTESTATIONS_PER_MESSAGE {
                 investigation.confirmed_tick_count += 1;
                 let tick_count = investigation.confirmed_tick_count;
@@ -270,6 +276,7 @@ impl FailureDetector {
         if !attestations.is_empty() {
             context.send_to_authorities(Message::Attest(attestations));
         }
+        self.silence_lists.send_list(context, silent_peers);
     }
 
     fn update_investigations(&mut self, context: &mut Context) {

@@ -182,7 +182,6 @@ impl DirectoryNode {
     pub(super) fn clear_suspicion(&mut self, peer_id: PeerId) {
         if let Some(voter) = &mut self.voter {
             voter.detector.handle_bytes_received(peer_id);
-            voter.pool.remove_silence(peer_id);
         }
     }
 

@@ -1,4 +1,4 @@
-//! A relay passes its children's entries to its contacts, so that they open no connection.
+//! A relay passes its children's entries to the authorities, so that they open no connection.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -44,7 +44,7 @@ impl Forwarder {
             && !bucket.is_empty(CHILD_LIMIT, now)
         {
             bucket.consume_bytes(encode(&entries).len(), CHILD_LIMIT, now);
-            context.send_to_contacts(0, Message::Submit(entries));
+            context.send_to_authorities(Message::SubmitToAll(entries));
         }
     }
 }

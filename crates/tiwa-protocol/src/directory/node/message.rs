@@ -1,6 +1,6 @@
 //! The wire format between directory nodes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -9,19 +9,26 @@ use tiwa_crypto::{
     signature::Signature,
 };
 
-use super::{Block, ClockReport, CompactProposal, suspects::SuspectList};
+use super::{
+    Block, ClockReport, CompactProposal, compact_proposal::EntryName, suspects::SuspectList,
+};
 use crate::{
     directory::{
         Attestation, Ballot, Certificate, ClockReading, Directory, Entry, Finding, PeerId,
-        RollbackProof, SyncRequest,
+        RollbackProof, SilenceList, SyncRequest,
     },
-    placement::{ConfigurationId, ShardId},
+    placement::ConfigurationId,
 };
 
-/// Largest message that a node sends or accepts.
-pub const MAX_MESSAGE_BYTES: usize = 128 << 10;
+/// Largest message that a node sends or accepts. Only a block needs this length.
+pub const MAX_MESSAGE_BYTES: usize = MAX_UNLISTED_MESSAGE_BYTES + EXTRA_ACTIVATION_BYTES + 4096;
+/// Largest message of any peer but an authority.
+pub const MAX_UNLISTED_MESSAGE_BYTES: usize = 128 << 10;
 /// Largest list of entries, or part of an update, in one message.
-pub(super) const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 4096;
+pub(super) const MAX_PAYLOAD_BYTES: usize = MAX_UNLISTED_MESSAGE_BYTES - 4096;
+/// With a large core, a block has this further room for activations. It then holds 700, which is the
+/// network's highest rate of handoffs for an epoch of 4.7 s, and its rows fit in one chunk.
+const EXTRA_ACTIVATION_BYTES: usize = 252 << 10;
 
 const WIRE_VERSION: u8 = 1;
 
@@ -99,6 +106,10 @@ pub enum Message {
     Forked,
     /// Tells an authority how the sender would change the link rate.
     RateVote(Finding),
+    /// A `Submit` that a relay sends to every authority, so that none of them repeats it.
+    SubmitToAll(Vec<Entry>),
+    /// Tells an authority all the silences that another has confirmed.
+    Silences(SilenceList),
 }
 
 /// A part of an encoded update.
@@ -128,10 +139,14 @@ pub enum ConsensusMessage {
     Votes(Vec<Vote>),
     /// The sender's latest block that has a quorum of prevotes, for the next round's proposer.
     Lock(Block, Certificate),
-    /// A `Proposal` with many activations.
+    /// The `Proposal` of a long block.
     CompactProposal(CompactProposal),
-    /// Asks the proposer of this round for a `CompactProposal` with these shards' whole activations.
-    MissingActivations(u32, Vec<ShardId>),
+    /// Asks the proposer of this round for a `CompactProposal` in which these entries are whole.
+    MissingEntries(u32, BTreeSet<EntryName>),
+    /// The `Lock` of a long block, which the receiver probably has.
+    LockCertificate(Certificate),
+    /// Asks for the `Lock`.
+    MissingLock,
 }
 
 /// A block that is proposed in one round.
@@ -162,16 +177,33 @@ pub(super) fn take_payload(entries: &mut VecDeque<Entry>) -> Vec<Entry> {
     std::iter::from_fn(|| entries.pop_front_if(|entry| budget.add_entry(entry))).collect()
 }
 
-/// Counts the bytes of the entries in one message.
+/// Counts the bytes of the entries in one message or block.
 #[derive(Default)]
 pub(super) struct PayloadBudget {
     used_bytes: usize,
+    /// The remaining room that only activations can use.
+    activation_bytes: usize,
 }
 
 impl PayloadBudget {
+    /// Returns the budget of the block after `directory`.
+    pub fn for_block(directory: &Directory) -> Self {
+        let is_extended = directory.has_rules_v5() && directory.has_large_core();
+        Self {
+            used_bytes: 0,
+            activation_bytes: if is_extended { EXTRA_ACTIVATION_BYTES } else { 0 },
+        }
+    }
+
     /// Counts `entry`, and returns whether the message still fits.
     pub fn add_entry(&mut self, entry: &Entry) -> bool {
-        self.used_bytes += encode(entry).len();
+        let byte_count = encode(entry).len();
+        match self.activation_bytes.checked_sub(byte_count) {
+            Some(remainder) if matches!(entry, Entry::Activation(_)) => {
+                self.activation_bytes = remainder
+            }
+            _ => self.used_bytes += byte_count,
+        }
         self.used_bytes <= MAX_PAYLOAD_BYTES
     }
 }

@@ -22,6 +22,7 @@ mod rate_votes;
 mod report_pacer;
 mod reporter;
 mod round_trips;
+mod silence_lists;
 #[cfg(test)]
 mod simulation;
 mod skipped_epochs;
@@ -46,7 +47,8 @@ pub use compact_proposal::CompactProposal;
 pub use context::DirectoryAction;
 pub use detector::{SEAL_DEMAND_REPORTER_COUNT, SEAL_VERDICT_REPORTER_COUNT, count_seal_reporters};
 pub use message::{
-    ConsensusMessage, Envelope, MAX_MESSAGE_BYTES, Message, Proposal, UpdateChunk, Vote,
+    ConsensusMessage, Envelope, MAX_MESSAGE_BYTES, MAX_UNLISTED_MESSAGE_BYTES, Message, Proposal,
+    UpdateChunk, Vote,
 };
 use rand::{CryptoRng, RngExt};
 pub use storage::encode_rejoin_record;

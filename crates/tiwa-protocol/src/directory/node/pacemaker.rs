@@ -92,9 +92,13 @@ impl Pacemaker {
             ConsensusMessage::CompactProposal(proposal) => {
                 self.consensus.handle_compact_proposal(context, pool, sender, proposal);
             }
-            ConsensusMessage::MissingActivations(round, shards) => {
-                self.consensus.send_missing_activations(context, sender, round, shards);
+            ConsensusMessage::MissingEntries(round, names) => {
+                self.consensus.send_missing_entries(context, sender, round, &names);
             }
+            ConsensusMessage::LockCertificate(prevotes) => {
+                self.consensus.handle_lock_certificate(context, sender, prevotes);
+            }
+            ConsensusMessage::MissingLock => self.consensus.send_missing_lock(context, sender),
             ConsensusMessage::Votes(votes) => self.consensus.handle_votes(context, votes),
             ConsensusMessage::Lock(block, prevotes) => {
                 self.consensus.handle_lock(context, sender, block, prevotes);
@@ -139,8 +143,8 @@ impl Pacemaker {
             if readings.len() >= context.directory.get_authorities().get_quorum() {
                 let block = pool.build_block(context, readings);
                 let relaying_delay = RELAYING_DELAY + self.queue_delay / 2;
-                let recent_shards = pool.list_recent_shards(relaying_delay, context.now);
-                self.consensus.propose_block(context, block, recent_shards);
+                let recent_entries = pool.list_recent_entries(relaying_delay, context.now);
+                self.consensus.propose_block(context, block, recent_entries);
                 self.retransmitted_at = context.now;
             }
         }
@@ -168,7 +172,7 @@ impl Pacemaker {
         let duration = TIMEOUTS.duration_for(timeout) + one_way_delay;
         let proposer = self.consensus.get_proposer(self.consensus.get_round());
         Some(match timeout.kind {
-            // The proposer collects a quorum of readings, and may then be asked for an activation.
+            // The proposer collects a quorum of readings, and may then be asked for an entry.
             TimeoutKind::Propose if self.clock_readings.contains_key(&proposer) => {
                 scheduled_at.max(self.quorum_started_at?) + duration + 2 * self.queue_delay
             }

@@ -10,6 +10,7 @@ use tiwa_crypto::signature::VerifyingKey;
 
 use super::{
     Block, ClockReading, Message,
+    compact_proposal::{EntryName, compute_entry_name},
     context::Context,
     message::{PayloadBudget, take_payload},
 };
@@ -22,7 +23,7 @@ use crate::{
 
 const MAX_POOLED_ENTRIES: usize = 8192;
 /// About the activations of one block.
-const BACKLOG_ENTRY_COUNT: usize = 220;
+const BACKLOG_ENTRY_COUNT: usize = 700;
 /// With [`STATEMENT_COST`], allows a peer a burst of 32 statements and then one in 10 s.
 const STATEMENT_LIMIT: RateLimit = RateLimit { bytes_per_s: 1, burst: Duration::from_secs(320) };
 const STATEMENT_COST: usize = 10;
@@ -32,6 +33,7 @@ const STATEMENT_COST: usize = 10;
 enum Subject {
     Rollback,
     Finding(Finding),
+    Silences,
     Parameters,
     Peer(VerifyingKey),
     /// A group's own entries enter one at a time, so that it cannot fill the pool.
@@ -44,13 +46,14 @@ enum Subject {
 /// Who sent an entry to this authority.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum EntrySource {
-    /// It has sent the entry to every other authority too.
+    /// It, or a relay, has sent the entry to every other authority too.
     Authority,
     Submitter,
 }
 
 struct PooledEntry {
     entry: Entry,
+    name: EntryName,
     received_at: MonotonicTime,
     /// Whether the entry's submitter is connected to this authority.
     has_submitter: bool,
@@ -75,23 +78,24 @@ impl EntryPool {
         self.entries.contains_key(&Subject::Finding(finding))
     }
 
-    /// Forgets the verdict that `peer_id` is silent, since it has answered.
-    pub fn remove_silence(&mut self, peer_id: PeerId) {
-        self.entries.remove(&Subject::Finding(Finding::Silent(peer_id)));
+    /// Replaces the entry of the authorities' lists of silent peers.
+    pub fn set_silences(&mut self, context: &mut Context, entry: Option<Entry>) {
+        self.entries.remove(&Subject::Silences);
+        entry.into_iter().for_each(|it| self.insert_entry(context, it, EntrySource::Authority));
     }
 
-    pub fn find_activation(&self, shard: ShardId) -> Option<&Entry> {
-        self.entries.get(&Subject::Shard(shard)).map(|pooled| &pooled.entry)
+    pub fn index_entries(&self) -> BTreeMap<EntryName, &Entry> {
+        self.entries.values().map(|pooled| (pooled.name, &pooled.entry)).collect()
     }
 
-    /// Lists the shards whose activations have arrived within `duration`.
-    pub fn list_recent_shards(&self, duration: Duration, now: MonotonicTime) -> BTreeSet<ShardId> {
-        let recent = self.entries.iter().filter(|(_, pooled)| now < pooled.received_at + duration);
-        let shards = recent.filter_map(|(subject, _)| match *subject {
-            Subject::Shard(shard) => Some(shard),
-            _ => None,
-        });
-        shards.collect()
+    /// Lists the entries that have arrived within `duration`.
+    pub fn list_recent_entries(
+        &self,
+        duration: Duration,
+        now: MonotonicTime,
+    ) -> BTreeSet<EntryName> {
+        let recent = self.entries.values().filter(|pooled| now < pooled.received_at + duration);
+        recent.map(|pooled| pooled.name).collect()
     }
 
     pub fn insert_entry(&mut self, context: &mut Context, entry: Entry, source: EntrySource) {
@@ -101,6 +105,7 @@ impl EntryPool {
                 Subject::Shard(activation.proposal.configuration.shard)
             }
             Entry::Verdict(verdict) => Subject::Finding(verdict.finding),
+            Entry::Silences(_) => Subject::Silences,
             Entry::GroupDecision(_) => Subject::Parameters,
             Entry::Revocation(revocation) => Subject::Group(revocation.group),
             Entry::Designation(designation) => Subject::Group(designation.group()),
@@ -138,7 +143,8 @@ impl EntryPool {
                 if must_relay {
                     self.unrelayed_entries.push_back(entry.clone());
                 }
-                let pooled = PooledEntry { entry, received_at: context.now, has_submitter };
+                let name = compute_entry_name(&entry);
+                let pooled = PooledEntry { entry, name, received_at: context.now, has_submitter };
                 self.entries.insert(subject, pooled);
             }
             Err(EntryError::Premature) if self.premature_budget.add_entry(&entry) => {
@@ -188,7 +194,7 @@ impl EntryPool {
         entries.sort_by_key(|PooledEntry { entry, received_at, .. }| {
             (matches!(entry, Entry::Activation(_)), received_at)
         });
-        let mut budget = PayloadBudget::default();
+        let mut budget = PayloadBudget::for_block(&context.directory);
         let entries = entries.into_iter().map(|pooled| &pooled.entry);
         for entry in entries.take_while(|entry| budget.add_entry(entry)) {
             if next_epoch.apply_entry(entry, &mut context.signature_cache).is_ok() {

@@ -28,7 +28,7 @@ const MAX_RELAYED_RETRY_INTERVAL: Duration = Duration::from_secs(12);
 const MISSED_EPOCH_COUNT: u64 = 2;
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(20);
 /// An epoch that changes this many rows may have been full.
-const FULL_EPOCH_ROW_COUNT: usize = 150;
+const FULL_EPOCH_ROW_COUNT: usize = 600;
 /// The attempts that go through a parent in the tree.
 const FORWARDED_ATTEMPT_COUNT: u32 = 2;
 const MAX_TRACKED_ONION_KEYS: usize = 64;
@@ -307,13 +307,11 @@ impl Submitter {
 }
 
 fn send_submission(context: &mut Context, entries: Vec<Entry>, attempt_index: u32) -> Retry {
-    // A relay is connected to every authority.
-    let (parents, is_relay) = (&context.tree.parents, context.is_relay());
-    if attempt_index < FORWARDED_ATTEMPT_COUNT
-        && !is_relay
-        && !parents.is_empty()
-        && is_forwardable(&entries)
-    {
+    let parents = &context.tree.parents;
+    let is_forwardable = attempt_index < FORWARDED_ATTEMPT_COUNT && is_forwardable(&entries);
+    if is_forwardable && context.directory.has_large_core() && context.is_relay() {
+        context.send_to_authorities(Message::SubmitToAll(entries));
+    } else if is_forwardable && !parents.is_empty() {
         // A silent peer has 8 s to resume, which leaves no time for a second attempt.
         let parent_count = if matches!(entries[..], [Entry::Statement(_)]) { 2 } else { 1 };
         let parents = parents.iter().cycle().skip(attempt_index as usize).take(parent_count);

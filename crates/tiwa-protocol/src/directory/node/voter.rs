@@ -84,6 +84,15 @@ impl Voter {
                     self.pool.insert_entry(context, entry, source);
                 }
             }
+            (Some(_), Message::SubmitToAll(entries)) => {
+                for entry in entries {
+                    self.pool.insert_entry(context, entry, EntrySource::Authority);
+                }
+            }
+            (Some(sender), Message::Silences(list)) if is_authority => {
+                let entry = self.detector.silence_lists.insert_list(context, sender, list);
+                self.pool.set_silences(context, entry);
+            }
             (Some(sender), Message::Report(findings)) => {
                 self.detector.handle_report(context, sender, findings, self.catch_up.is_complete());
             }
