@@ -52,6 +52,13 @@ const HANDOFF_LINK: LinkOptions = LinkOptions {
     max_queued_bytes: 2 * handoff::MAX_PEER_MESSAGE_BYTES,
     ..DIRECTORY_LINK
 };
+/// For a handoff link that closes after [`SHORT_IDLE_TIMEOUT`]. Its heartbeats would otherwise be half
+/// of its packets. The interval is under the other timeout, since the two ends may have different epochs.
+const SHORT_LIVED_LINK: LinkOptions = LinkOptions {
+    silence_timeout: Duration::from_secs(24),
+    heartbeat_interval: Some(Duration::from_secs(10)),
+    ..HANDOFF_LINK
+};
 /// A former peer only asks when to erase its shares.
 const FORMER_PEER_LINK: LinkOptions = LinkOptions { max_message_bytes: 4096, ..DIRECTORY_LINK };
 /// Limits the load that a former peer can put on the storage thread.
@@ -219,6 +226,11 @@ impl DirectLinks {
         is_outgoing: bool,
     ) {
         let is_former_peer = options.max_message_bytes == FORMER_PEER_LINK.max_message_bytes;
+        let is_short_lived = channel != DirectChannel::Directory && {
+            let view = self.context.view.borrow();
+            view.directory.iter_peers().nth(MAX_PEERS_FOR_IDLE_ROUTES).is_some()
+        };
+        let options = if is_short_lived && !is_former_peer { SHORT_LIVED_LINK } else { options };
         let (mut link, sender, writer) = connection.into_link(options);
         let open = Arc::new(OpenConnection {
             sender,
@@ -252,11 +264,6 @@ impl DirectLinks {
         };
         let wait_until_idle = async {
             let mut idle_duration = Duration::ZERO;
-            let has_many_peers = || {
-                let view = self.context.view.borrow();
-                view.directory.iter_peers().nth(MAX_PEERS_FOR_IDLE_ROUTES).is_some()
-            };
-            let is_short_lived = channel != DirectChannel::Directory && has_many_peers();
             while idle_duration.is_zero()
                 || (!is_short_lived
                     && idle_duration < IDLE_TIMEOUT

@@ -181,6 +181,7 @@ impl Simulation {
             address: create_address(index, self.transport.machines.len()),
             onion_key: OnionPublicKey(identity_key.verifying_key().0),
             credential,
+            join_ticket: None,
             bootstrap_keys: Vec::new(),
         };
         // The nodes' ticks have different phases.
