@@ -214,6 +214,13 @@ fn list_entries(directory: &Directory) -> Vec<Entry> {
         )),
         FIXTURE.sign_decision(ParameterChange::SetGroup(group, directory.groups()[0].clone())),
         FIXTURE.sign_decision(ParameterChange::SetLinkRate(LinkRate::default())),
+        Entry::Silences(
+            [(
+                GUARD_ID,
+                SilenceList::sign(directory, [PeerId(5)].into(), FIXTURE.get_key(GUARD_ID)),
+            )]
+            .into(),
+        ),
     ];
     entries.extend(
         list_findings()
@@ -237,6 +244,13 @@ fn sign_entry(entry: &mut Entry, directory: &Directory) {
             for &id in directory.get_authorities().members.keys() {
                 attestations
                     .insert(id, Attestation::sign(directory, *finding, FIXTURE.get_key(id)));
+            }
+        }
+        Entry::Silences(lists) => {
+            let peer_ids = lists.values().next().map(|list| list.peer_ids.clone());
+            for &id in directory.get_authorities().members.keys() {
+                let peer_ids = peer_ids.clone().unwrap_or_default();
+                lists.insert(id, SilenceList::sign(directory, peer_ids, FIXTURE.get_key(id)));
             }
         }
         Entry::GroupDecision(decision) => *entry = FIXTURE.sign_decision(decision.change.clone()),

@@ -23,7 +23,8 @@ pub(super) const MAX_LISTED_PEERS: usize = 512;
 pub struct SilenceList {
     /// The log time of the signer's latest epoch.
     log_time_ms: u64,
-    pub(super) peer_ids: BTreeSet<PeerId>,
+    /// At most 512.
+    pub peer_ids: BTreeSet<PeerId>,
     signature: Signature,
 }
 
