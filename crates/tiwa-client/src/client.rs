@@ -121,7 +121,7 @@ impl Client {
             seed: seed.clone(),
             has_rejected_update: false.into(),
         };
-        tokio::spawn(Session { finder, commands, clock }.run());
+        tokio::spawn(Session::new(finder, commands, clock).run());
         let operation_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS as usize));
         Self {
             network,

@@ -1,6 +1,6 @@
 //! The task that keeps a client's guard connection and carries its circuits.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use tiwa_crypto::{
     encoding::{decode, encode},
@@ -21,6 +21,8 @@ use crate::{
     cover::{SessionRequest, draw_cover_interval, generate_cover_read},
     guard_finder::GuardFinder,
     guard_link::GuardLink,
+    guard_liveness::{GuardLiveness, LivenessAction},
+    standby_search::{SearchResult, StandbySearch, wait_for_standby},
     view_tracker::{UpdateTimeout, ViewTracker},
 };
 
@@ -28,17 +30,9 @@ use crate::{
 /// with the first updates of many connections.
 const MIN_CONNECTION_DURATION: Duration = Duration::from_secs(60);
 
-/// A guard must acknowledge the first request on an idle link within this time, or within 3 times the
-/// time that connecting took.
-const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A guard sends a heartbeat every 250 ms while the client waits for a circuit. It may be silent for
-/// this long, or for [`SILENCE_TIMEOUT_FACTOR`] times the time that connecting took.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A full reply has about this many times the bytes of a handshake, so it arrives in time on any link.
-const SILENCE_TIMEOUT_FACTOR: u32 = 6;
-/// Applies in addition to the link's delay.
-const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A silent guard's connection closes this long after an operation has needed a standby. The search
+/// asks storage peers only later, so it is not cancelled while it does.
+const MAX_SUSPICION_DURATION: Duration = Duration::from_secs(10);
 
 /// A connection closes at most this long after its proxy has changed, even if it is idle.
 const PROXY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,9 +59,24 @@ pub enum Command {
 }
 
 pub struct Session {
-    pub finder: GuardFinder,
-    pub commands: mpsc::UnboundedReceiver<Command>,
-    pub clock: Clock,
+    finder: Arc<GuardFinder>,
+    commands: mpsc::UnboundedReceiver<Command>,
+    clock: Clock,
+    /// Since the last connection that did not fail, the latest last.
+    failed_guards: Vec<PeerId>,
+    search: Option<StandbySearch>,
+    observer: Option<LinkObserver>,
+}
+
+/// Why a connection ends.
+enum ConnectionEnd {
+    /// The guard has closed it or misbehaved, or the client is dropped.
+    Closed,
+    /// The guard is silent, or forwards nothing, or has an old directory.
+    GuardFailed,
+    /// The search for a standby has ended first, with this result and proxy.
+    SearchEnded(SearchResult, Option<SocketAddr>),
+    ProxyChanged,
 }
 
 /// The state of one guard connection.
@@ -83,25 +92,35 @@ struct Connection {
     peers_hash: Digest,
     /// The operations that have sent requests, and may still run.
     operations: Vec<EventSender>,
-    observer: Option<LinkObserver>,
     /// Until the guard ends them, which is after `originator` does if their early replies suffice.
     observed_circuits: BTreeMap<CircuitId, RecordId>,
     opened_at: MonotonicTime,
-    silence_timeout: Duration,
+    liveness: GuardLiveness,
+    /// When the connection closes unless a message arrives.
+    suspicion_deadline: Option<MonotonicTime>,
     /// Whether a [`Command::ReplaceGuard`] has ended the connection.
     is_guard_replaced: bool,
 }
 
 impl Client {
-    /// Shows `observer` each message of the current guard connection about a record's circuit.
+    /// Shows `observer` each later message about a record's circuit.
     pub fn observe_link(&self, observer: impl Fn(RecordId, &AccessMessage) + Send + 'static) {
         let _ = self.commands.send(Command::Observe(Box::new(observer)));
     }
 }
 
 impl Connection {
-    fn notify_observer(&mut self, message: &AccessMessage) {
-        let Some(observer) = &self.observer else { return };
+    fn is_needed(&self) -> bool {
+        self.view.has_starts() || self.originator.get_guard_deadline().is_some()
+    }
+
+    fn renew_subscription(&mut self, now: MonotonicTime) {
+        self.liveness.record_request(self.originator.get_guard_deadline().is_some(), now);
+        self.link.renew_subscription();
+    }
+
+    fn notify_observer(&mut self, observer: Option<&LinkObserver>, message: &AccessMessage) {
+        let Some(observer) = observer else { return };
         let record_id = match message {
             AccessMessage::Request { circuit_id, .. } => {
                 let token = self.originator.get_token(*circuit_id).and_then(Option::as_ref);
@@ -121,60 +140,49 @@ impl Connection {
 }
 
 impl Session {
+    pub fn new(
+        finder: GuardFinder,
+        commands: mpsc::UnboundedReceiver<Command>,
+        clock: Clock,
+    ) -> Self {
+        let (finder, failed_guards) = (Arc::new(finder), Vec::new());
+        Self { finder, commands, clock, failed_guards, search: None, observer: None }
+    }
+
     /// Connects when a command needs it. Ends when the client and its operations are dropped.
     pub async fn run(mut self) {
-        // Since the last connection that did not fail, the latest last.
-        let mut failed_guards = Vec::new();
         // The operations that were waiting for an update when their connection ended.
         let mut interrupted_starts = Vec::<ConnectSender>::new();
+        let mut standby = None;
         loop {
-            let command = if interrupted_starts.is_empty() {
-                let Some(command) = self.commands.recv().await else { return };
-                Some(command)
-            } else {
-                None
+            let mut command = None;
+            while standby.is_none() && command.is_none() && interrupted_starts.is_empty() {
+                tokio::select! {
+                    biased;
+                    received = self.commands.recv() => match received {
+                        None => return,
+                        received => command = received,
+                    },
+                    result = wait_for_standby(&mut self.search) => standby = result,
+                }
+            }
+            let (result, proxy) = match standby.take() {
+                Some(standby) => standby,
+                None => self.connect_to_guard().await,
             };
-            let proxy = self.finder.get_network().proxy();
-            let result = self.finder.connect_to_guard(&failed_guards).await;
             for sender in interrupted_starts.drain(..) {
                 let _ = sender.send(result.as_ref().map(drop).map_err(ClientError::clone));
             }
             match result {
                 Ok((guard_id, link)) => {
-                    let network = self.finder.get_network();
-                    let entry_relays = list_entry_relays(&network, guard_id);
-                    let mut connection = Connection {
-                        silence_timeout: compute_silence_timeout(link.delay, &failed_guards),
-                        guard_id,
-                        view: ViewTracker::new(&network, guard_id, link.delay, self.clock),
-                        peers_hash: network.directory().get_peers_hash(),
-                        originator: Originator::new(entry_relays)
-                            .with_early_replies(link.delay <= MAX_EARLY_REPLY_LINK_DELAY),
-                        link,
-                        proxy,
-                        operations: Vec::new(),
-                        observer: None,
-                        observed_circuits: BTreeMap::new(),
-                        opened_at: self.clock.now(),
-                        is_guard_replaced: false,
-                    };
-                    drop(network);
+                    let mut connection = self.create_connection(guard_id, link, proxy);
                     command.into_iter().for_each(|it| self.handle_command(&mut connection, it));
-                    let stable_at = self.clock.now() + MIN_CONNECTION_DURATION;
-                    let has_new_proxy = self.serve_connection(&mut connection).await.is_some();
-                    interrupted_starts.extend(connection.view.close().flatten());
-                    let is_blocking = connection.is_guard_replaced
-                        || connection.originator.get_guard_deadline().is_some();
-                    let events = connection.originator.close();
-                    let has_failed =
-                        is_blocking || !events.is_empty() || self.clock.now() < stable_at;
-                    if has_failed && !has_new_proxy {
-                        failed_guards.retain(|&id| id != guard_id);
-                        failed_guards.push(guard_id);
-                    } else {
-                        failed_guards.clear();
+                    let end = self.serve_connection(&mut connection).await;
+                    let end = end.unwrap_or(ConnectionEnd::Closed);
+                    interrupted_starts.extend(self.close_connection(connection, &end));
+                    if let ConnectionEnd::SearchEnded(result, proxy) = end {
+                        standby = Some((result, proxy));
                     }
-                    deliver_events(events);
                 }
                 Err(error) => {
                     // The commands that arrived during the attempt share its result.
@@ -188,19 +196,92 @@ impl Session {
         }
     }
 
-    /// Returns `None` when the guard fails or misbehaves, or the client is dropped. Returns `Some`
-    /// once the proxy has changed, and starts no operation or cover read after that.
-    async fn serve_connection(&mut self, connection: &mut Connection) -> Option<()> {
-        let link_delay = connection.link.delay;
-        let acknowledgement_timeout = MIN_ACKNOWLEDGEMENT_TIMEOUT.max(3 * link_delay);
-        let mut acknowledgement_deadline = None;
+    /// Continues a search that is under way. Also returns the proxy from before the search.
+    async fn connect_to_guard(&mut self) -> (SearchResult, Option<SocketAddr>) {
+        let proxy = self.finder.get_network().proxy();
+        let result = match self.search.take().filter(|search| search.proxy == proxy) {
+            Some(search) => search.complete().await,
+            None => self.finder.connect_to_guard(&self.failed_guards).await,
+        };
+        (result, proxy)
+    }
+
+    fn create_connection(
+        &self,
+        guard_id: PeerId,
+        link: GuardLink,
+        proxy: Option<SocketAddr>,
+    ) -> Connection {
+        let (network, now) = (self.finder.get_network(), self.clock.now());
+        Connection {
+            guard_id,
+            view: ViewTracker::new(&network, guard_id, link.delay, self.clock),
+            peers_hash: network.directory().get_peers_hash(),
+            originator: Originator::new(list_entry_relays(&network, guard_id))
+                .with_early_replies(link.delay <= MAX_EARLY_REPLY_LINK_DELAY),
+            liveness: GuardLiveness::new(link.delay, now),
+            suspicion_deadline: None,
+            link,
+            proxy,
+            operations: Vec::new(),
+            observed_circuits: BTreeMap::new(),
+            opened_at: now,
+            is_guard_replaced: false,
+        }
+    }
+
+    /// Fails the open circuits, and returns the operations that have not started.
+    fn close_connection(
+        &mut self,
+        connection: Connection,
+        end: &ConnectionEnd,
+    ) -> Vec<ConnectSender> {
+        let Connection { guard_id, link, originator, view, liveness, opened_at, .. } = connection;
+        let (now, is_blocking) = (self.clock.now(), originator.get_guard_deadline().is_some());
+        let events = originator.close();
+        let is_recent = now < opened_at + MIN_CONNECTION_DURATION;
+        let has_failed = match end {
+            ConnectionEnd::Closed => {
+                is_blocking || !events.is_empty() || is_recent || liveness.is_active(now)
+            }
+            ConnectionEnd::GuardFailed | ConnectionEnd::SearchEnded(..) => true,
+            ConnectionEnd::ProxyChanged => false,
+        };
+        // Only the first failure in a row is followed at once, so closing connections causes no loop.
+        let is_first_failure = self.failed_guards.is_empty() || !is_recent;
+        if has_failed {
+            self.failed_guards = self.list_failed_guards(guard_id);
+        } else {
+            (self.failed_guards, self.search) = (Vec::new(), None);
+        }
+        if let Some(search) = &mut self.search {
+            search.slow_round_trip = None;
+        } else if matches!(end, ConnectionEnd::Closed)
+            && is_first_failure
+            && liveness.is_active(now)
+        {
+            let failed_guards = self.failed_guards.clone();
+            self.search = Some(StandbySearch::start(&self.finder, failed_guards, link.delay));
+        }
+        deliver_events(events);
+        view.close().flatten().collect()
+    }
+
+    /// Returns the failed guards, followed by `guard_id`.
+    fn list_failed_guards(&self, guard_id: PeerId) -> Vec<PeerId> {
+        let others = self.failed_guards.iter().copied().filter(|&id| id != guard_id);
+        others.chain([guard_id]).collect()
+    }
+
+    /// Returns `None` for [`ConnectionEnd::Closed`]. It starts no operation or cover read after the
+    /// proxy has changed.
+    async fn serve_connection(&mut self, connection: &mut Connection) -> Option<ConnectionEnd> {
         let mut cover_at = self.clock.now() + draw_cover_interval();
         let mut proxy_poll_at = self.clock.now();
-        let mut silence_deadline = None;
         loop {
             if connection.view.has_starts() || self.clock.now() >= proxy_poll_at {
                 if connection.proxy != self.finder.get_network().proxy() {
-                    return Some(());
+                    return Some(ConnectionEnd::ProxyChanged);
                 }
                 proxy_poll_at = self.clock.now() + PROXY_POLL_INTERVAL;
             }
@@ -209,61 +290,91 @@ impl Session {
             while let Some(message) =
                 { connection.originator.poll_message(self.clock.now(), &mut rand::rng()) }
             {
-                connection.notify_observer(&message);
+                connection.notify_observer(self.observer.as_ref(), &message);
                 connection.link.sender.send_message(encode(&message));
                 // Lets the link send this circuit while the next one is built.
                 tokio::task::yield_now().await;
             }
-            let Connection { originator, link, view, silence_timeout, .. } = connection;
-            deliver_events(originator.poll_events(self.clock.now()));
-            let report_deadline = originator.get_guard_deadline().map(|time| time + link_delay);
-            silence_deadline = (originator.is_waiting())
-                .then(|| silence_deadline.unwrap_or(self.clock.now() + *silence_timeout));
-            let guard_deadline = [acknowledgement_deadline, report_deadline, silence_deadline]
-                .into_iter()
-                .flatten()
-                .min();
-            // On a busy link, a request may wait behind a slow upload.
-            let get_request_deadline = move |now| match guard_deadline {
-                None => Some(now + acknowledgement_timeout),
-                Some(_) => acknowledgement_deadline,
-            };
+            deliver_events(connection.originator.poll_events(self.clock.now()));
+            let close_at = self.update_deadlines(connection);
+            let Connection { originator, link, view, liveness, .. } = connection;
             tokio::select! {
                 biased;
                 message = link.messages.recv() => {
-                    (acknowledgement_deadline, silence_deadline) = (None, None);
                     self.handle_message(connection, &message?)?;
+                    self.record_guard_message(connection);
                 }
                 command = self.commands.recv() => {
-                    if !matches!(command, Some(Command::Observe(_) | Command::ReplaceGuard { .. })) {
-                        acknowledgement_deadline = get_request_deadline(self.clock.now());
-                    }
                     self.handle_command(connection, command?);
                     if connection.is_guard_replaced {
-                        return None;
+                        return Some(ConnectionEnd::GuardFailed);
+                    }
+                }
+                result = wait_for_standby(&mut self.search) => {
+                    if let Some((result, proxy)) = result {
+                        return Some(ConnectionEnd::SearchEnded(result, proxy));
                     }
                 }
                 () = self.clock.sleep_until(Some(cover_at)) => {
-                    acknowledgement_deadline = get_request_deadline(self.clock.now());
                     cover_at = self.clock.now() + draw_cover_interval();
                     self.queue_start(connection, None);
                 }
                 timeout = view.wait_for_timeout(&self.finder) => {
                     // On a busy link, the guard's update may be queued behind replies.
-                    if timeout == UpdateTimeout::GuardIsBehind && guard_deadline.is_none() {
-                        connection.is_guard_replaced = true;
-                        return None;
+                    if timeout == UpdateTimeout::GuardIsBehind
+                        && originator.get_guard_deadline().is_none()
+                    {
+                        return Some(ConnectionEnd::GuardFailed);
                     }
                 }
                 () = self.clock.sleep_until(originator.poll_timeout()) => {}
-                () = self.clock.sleep_until(guard_deadline) => return None,
+                () = self.clock.sleep_until(liveness.get_deadline(close_at)) => {
+                    match liveness.handle_timeout(close_at, self.clock.now()) {
+                        LivenessAction::Wait => {}
+                        LivenessAction::SendProbe => {
+                            link.sender.send_message(encode(&AccessMessage::Probe));
+                        }
+                        LivenessAction::ConnectToStandby => self.start_search(connection, None),
+                        LivenessAction::CloseConnection => return Some(ConnectionEnd::GuardFailed),
+                    }
+                }
                 () = self.clock.sleep_until(Some(proxy_poll_at)) => {}
             }
         }
     }
 
+    /// Returns when the connection closes, unless the guard sends what it owes.
+    fn update_deadlines(&mut self, connection: &mut Connection) -> Option<MonotonicTime> {
+        let now = self.clock.now();
+        connection.liveness.set_waiting(connection.originator.is_waiting(), now);
+        if let Some(search) = self.search.as_mut().filter(|it| it.slow_round_trip.is_none())
+            && connection.is_needed()
+        {
+            search.mark_as_needed();
+            connection.suspicion_deadline.get_or_insert(now + MAX_SUSPICION_DURATION);
+        }
+        let report_deadline = connection.originator.get_guard_deadline();
+        let report_deadline = report_deadline.map(|time| time + connection.link.delay);
+        report_deadline.into_iter().chain(connection.suspicion_deadline).min()
+    }
+
+    /// Ends a suspicion that the guard is down, and starts a comparison if it is slow.
+    fn record_guard_message(&mut self, connection: &mut Connection) {
+        connection.suspicion_deadline = None;
+        self.search.take_if(|search| search.slow_round_trip.is_none());
+        if let Some(round_trip) = connection.liveness.record_message(self.clock.now()) {
+            self.start_search(connection, Some(round_trip));
+        }
+    }
+
+    fn start_search(&mut self, connection: &Connection, slow_round_trip: Option<Duration>) {
+        let failed_guards = self.list_failed_guards(connection.guard_id);
+        let start = || StandbySearch::start(&self.finder, failed_guards, connection.link.delay);
+        self.search.get_or_insert_with(start).slow_round_trip = slow_round_trip;
+    }
+
     fn queue_start(&self, connection: &mut Connection, sender: Option<ConnectSender>) {
-        connection.link.renew_subscription();
+        connection.renew_subscription(self.clock.now());
         connection.view.queue_start(sender);
     }
 
@@ -294,7 +405,7 @@ impl Session {
     fn handle_message(&self, connection: &mut Connection, message: &[u8]) -> Option<()> {
         connection.view.record_message(message.len());
         let message = decode(message).ok()?;
-        connection.notify_observer(&message);
+        connection.notify_observer(self.observer.as_ref(), &message);
         let originator = &mut connection.originator;
         match message {
             AccessMessage::Event { circuit_id, event } => {
@@ -308,7 +419,7 @@ impl Session {
         Some(())
     }
 
-    fn handle_command(&self, connection: &mut Connection, command: Command) {
+    fn handle_command(&mut self, connection: &mut Connection, command: Command) {
         match command {
             Command::Connect(sender) => self.queue_start(connection, Some(sender)),
             Command::Send(events, requests) => {
@@ -316,7 +427,7 @@ impl Session {
                 connection.operations.push(events.clone());
                 (connection.originator)
                     .retain_queued(|token| token.iter().all(|(events, ..)| !events.is_closed()));
-                let is_observed = connection.observer.is_some();
+                let is_observed = self.observer.is_some();
                 let requests = requests.into_iter().map(|request| {
                     let record_id = is_observed.then(|| request.get_record_id()).flatten();
                     let token = Some((events.clone(), request.request_id, record_id));
@@ -324,7 +435,7 @@ impl Session {
                 });
                 self.queue_requests(connection, requests);
             }
-            Command::Observe(observer) => connection.observer = Some(observer),
+            Command::Observe(observer) => self.observer = Some(observer),
             Command::ReplaceGuard { connected_before } => {
                 connection.is_guard_replaced |= connection.opened_at <= connected_before
             }
@@ -333,28 +444,19 @@ impl Session {
 
     fn queue_requests(
         &self,
-        Connection { originator, link, .. }: &mut Connection,
+        connection: &mut Connection,
         requests: impl Iterator<Item = (Token, SessionRequest)>,
     ) {
         let network = self.finder.get_network();
-        link.renew_subscription();
         let (now, mut rng) = (self.clock.now(), rand::rng());
-        originator.queue_requests(
+        connection.renew_subscription(now);
+        connection.originator.queue_requests(
             requests.collect(),
             network.directory(),
             &network.topology,
             now,
             &mut rng,
         );
-    }
-}
-
-/// After a guard has failed, the client's own link may be the cause, so it allows the next one more.
-fn compute_silence_timeout(link_delay: Duration, failed_guards: &[PeerId]) -> Duration {
-    let max_timeout = MAX_SILENCE_TIMEOUT + link_delay;
-    match failed_guards {
-        [] => (SILENCE_TIMEOUT_FACTOR * link_delay).clamp(MIN_SILENCE_TIMEOUT, max_timeout),
-        _ => max_timeout,
     }
 }
 

@@ -74,6 +74,8 @@ pub enum AccessMessage {
     FetchGenesis,
     /// The unverified text of the peer's `network.toml`.
     Genesis(String),
+    /// Asks for an `Acknowledgement`, and renews no subscription.
+    Probe,
 }
 
 /// The size of a batch of circuits. The guard settles any difference when the replies arrive.

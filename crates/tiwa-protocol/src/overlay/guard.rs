@@ -219,6 +219,9 @@ impl Guard {
                 let request = (onion, early_reply_bytes);
                 self.handle_request(link_id, circuit_id, entry_relay, request, rng)
             }
+            Ok(AccessMessage::Probe) if self.clients.contains_key(&link_id) => {
+                self.messages.push((link_id, encode(&AccessMessage::Acknowledgement)))
+            }
             // Only a guard refuses, so an entry relay cannot make clients wait.
             Ok(AccessMessage::Event { event: AccessEvent::Refused { .. }, .. }) | Err(_) => {}
             Ok(AccessMessage::Event { circuit_id, event: event @ AccessEvent::EarlyReply(_) }) => {

@@ -16,7 +16,7 @@ use crate::{
 /// Most open circuits of one client connection.
 pub(super) const MAX_CIRCUITS_PER_CLIENT: usize = 2048;
 /// A client that waits for the guard gets a message at least this often.
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Every circuit is charged as a full one: 1,000 circuits a second, in bursts of up to 2,000.
 const CIRCUIT_RATE_LIMIT: RateLimit = RateLimit {

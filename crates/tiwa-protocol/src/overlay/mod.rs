@@ -57,6 +57,7 @@ pub use cover::{CoverRequest, PIECE_OVERHEAD_BYTES, draw_interval, draw_size_cla
 pub use frame_codec::{FrameCodec, FrameError};
 pub use frame_sender::ReservedCells;
 pub use guard::Guard;
+pub use guard_client::HEARTBEAT_INTERVAL;
 pub use heartbeat::Heartbeat;
 pub use link_monitor::LinkReport;
 pub use link_rates::{CoreShape, MIN_CORE_MULTIPLE};

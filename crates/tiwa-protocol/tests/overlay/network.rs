@@ -251,6 +251,7 @@ impl TestNetwork {
                 | AccessMessage::RenewSubscription
                 | AccessMessage::ViewPart(_)
                 | AccessMessage::Batch(_)
+                | AccessMessage::Probe
                 | AccessMessage::DirectoryOutdated
                 | AccessMessage::Rollback(_)
                 | AccessMessage::FetchPublicTables(_)

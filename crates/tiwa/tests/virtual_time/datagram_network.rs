@@ -18,6 +18,7 @@ const MAX_QUEUED_BATCHES: usize = 4096;
 /// A host with a limit of packets drops those that would queue for longer.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const STALL_SLICE_MS: u64 = 50;
+const SEGMENT_BYTES: usize = 1220;
 
 #[derive(Clone, Debug, Default)]
 pub struct DatagramNetwork(Arc<Mutex<State>>);
@@ -98,6 +99,8 @@ pub struct PathConditions {
     pub stall_percent: u64,
     /// Of the datagrams that it sends.
     pub extra_delay: Duration,
+    /// Whether the streams that it sends share that queue and that delay.
+    pub applies_to_streams: bool,
 }
 
 impl PathConditions {
@@ -159,6 +162,23 @@ impl DatagramNetwork {
 
     pub fn get_public_ips(&self) -> PublicIps {
         self.lock_state().public_ips.clone()
+    }
+
+    /// Queues `byte_count` bytes of a stream at the host `source_ip`, and returns their extra delay.
+    pub fn queue_stream_bytes(&self, source_ip: IpAddr, byte_count: usize) -> Duration {
+        let (mut state, now) = (self.lock_state(), Instant::now());
+        let addresses = SocketAddr::new(source_ip, 0)..SocketAddr::new(source_ip, u16::MAX);
+        let host = state.hosts.range_mut(addresses).next().map(|(_, host)| host);
+        let Some(Host { path, queue_end, .. }) = host.filter(|it| it.path.applies_to_streams)
+        else {
+            return Duration::ZERO;
+        };
+        let queue_end = queue_end.insert(queue_end.unwrap_or(now).max(now));
+        if let Some(packets_per_s) = path.max_packets_per_s {
+            *queue_end +=
+                Duration::from_secs(byte_count.div_ceil(SEGMENT_BYTES) as u64) / packets_per_s;
+        }
+        *queue_end - now + path.extra_delay
     }
 
     /// Returns the batches that were sent since the previous call.

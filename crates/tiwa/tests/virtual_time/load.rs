@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    net::IpAddr,
     ops::Range,
     sync::{
         Arc,
@@ -72,6 +73,12 @@ pub fn create_client(cluster: &Cluster, user_index: usize) -> Client {
     let network = NetworkView::from_genesis(&cluster.genesis).unwrap().with_dialer(dialer);
     let seed = Secret::from_bytes([1; 32]).derive_secret("user", &user_index);
     Client::new(Arc::new(network), &seed)
+}
+
+/// Counts the connections that the clients of [`create_client`] have opened.
+pub fn count_user_connections(cluster: &Cluster) -> usize {
+    let is_user = |host| matches!(host, IpAddr::V4(host) if host.octets()[..2] == [198, 20]);
+    cluster.network.count_opened_streams(is_user)
 }
 
 pub fn iter_record_keys(cluster: &Cluster) -> impl Iterator<Item = RecordKeys> + use<> {

@@ -21,6 +21,7 @@ mod directory_recovery;
 mod downloads;
 mod expulsion;
 mod faulty_peers;
+mod guard_failover;
 mod guard_outages;
 mod handoff_privacy;
 mod incremental_model;

@@ -38,6 +38,8 @@ struct State {
     listeners: HashMap<SocketAddr, Listener>,
     streams: Vec<([IpAddr; 2], AbortHandle)>,
     isolated_hosts: HashSet<IpAddr>,
+    /// The streams that each host has opened.
+    stream_counts: HashMap<IpAddr, usize>,
 }
 
 #[derive(Debug)]
@@ -69,6 +71,12 @@ impl VirtualNetwork {
         self.datagrams.set_public_ip(local_ip, public_ip);
     }
 
+    /// Counts the streams that the hosts for which `is_counted` is true have opened.
+    pub fn count_opened_streams(&self, is_counted: impl Fn(IpAddr) -> bool) -> usize {
+        let state = self.state.lock().unwrap();
+        state.stream_counts.iter().filter(|(host, _)| is_counted(**host)).map(|it| it.1).sum()
+    }
+
     /// Closes the listener and the streams of a host, which opens none until it listens again.
     pub fn isolate_host(&self, address: SocketAddr) {
         self.state.lock().unwrap().listeners.remove(&address);
@@ -97,7 +105,9 @@ impl Dialer for VirtualDialer {
     fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         let open = async move {
             loop {
-                sleep(2 * self.delay).await;
+                let hosts = [self.source_ip, address.ip()];
+                let delays = hosts.map(|host| self.network.datagrams.queue_stream_bytes(host, 1));
+                sleep(2 * self.delay + delays[0] + delays[1]).await;
                 if let Some(stream) = self.try_open_stream(address) {
                     return Ok(stream);
                 }
@@ -122,6 +132,10 @@ impl VirtualDialer {
             [client_side, server_side].map(split);
         let (delay, hosts, network) =
             (self.delay, [self.source_ip, address.ip()], self.network.clone());
+        let [get_client_delay, get_server_delay] = hosts.map(|host| {
+            let datagrams = network.datagrams.clone();
+            move |byte_count| delay + datagrams.queue_stream_bytes(host, byte_count)
+        });
         let is_silent = move || {
             let (state, current) =
                 (network.state.lock().unwrap(), network.datagrams.get_public_ips());
@@ -132,12 +146,13 @@ impl VirtualDialer {
         };
         let task = tokio::spawn(async move {
             tokio::select! {
-                () = copy_with_delay(from_client, to_server, delay, &is_silent) => {}
-                () = copy_with_delay(from_server, to_client, delay, &is_silent) => {}
+                () = copy_with_delay(from_client, to_server, get_client_delay, &is_silent) => {}
+                () = copy_with_delay(from_server, to_client, get_server_delay, &is_silent) => {}
             }
         });
         state.streams.retain(|(_, task)| !task.is_finished());
         state.streams.push((hosts, task.abort_handle()));
+        *state.stream_counts.entry(self.source_ip).or_default() += 1;
         self.reached_addresses.lock().unwrap().insert(address);
         Some(Box::new(client))
     }
@@ -146,15 +161,16 @@ impl VirtualDialer {
 async fn copy_with_delay(
     mut reader: ReadHalf<DuplexStream>,
     mut writer: WriteHalf<DuplexStream>,
-    delay: Duration,
+    get_delay: impl Fn(usize) -> Duration,
     is_silent: &impl Fn() -> bool,
 ) {
     let (sender, mut in_flight) = mpsc::unbounded_channel();
     let read_chunks = async move {
         let mut buffer = vec![0; 16 << 10];
         while let Ok(length @ 1..) = reader.read(&mut buffer).await
-            && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
-        {}
+            && sender.send((Instant::now() + get_delay(length), buffer[..length].to_vec())).is_ok()
+        {
+        }
     };
     let write_chunks = async {
         while let Some((arrives_at, chunk)) = in_flight.recv().await {
