@@ -39,6 +39,10 @@ const PROXY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A link that takes longer to connect is probably too thin to download small replies twice.
 const MAX_EARLY_REPLY_LINK_DELAY: Duration = Duration::from_millis(500);
 
+/// The link sends this many messages while the next ones are built. In a process that lacks CPU time,
+/// each yield waits for all other tasks.
+const MESSAGES_PER_YIELD: usize = 16;
+
 /// Delivers an operation's events. It holds at most two for each request of the operation.
 pub type EventSender = mpsc::UnboundedSender<(RequestId, RequestEvent)>;
 
@@ -287,14 +291,7 @@ impl Session {
             }
             self.update_view(connection)?;
             self.start_operations(connection);
-            while let Some(message) =
-                { connection.originator.poll_message(self.clock.now(), &mut rand::rng()) }
-            {
-                connection.notify_observer(self.observer.as_ref(), &message);
-                connection.link.sender.send_message(encode(&message));
-                // Lets the link send this circuit while the next one is built.
-                tokio::task::yield_now().await;
-            }
+            self.send_circuits(connection).await;
             deliver_events(connection.originator.poll_events(self.clock.now()));
             let close_at = self.update_deadlines(connection);
             let Connection { originator, link, view, liveness, .. } = connection;
@@ -302,6 +299,11 @@ impl Session {
                 biased;
                 message = link.messages.recv() => {
                     self.handle_message(connection, &message?)?;
+                    // A backlog of pushed updates is then verified once.
+                    for _ in 0..connection.link.messages.len() {
+                        let message = connection.link.messages.try_recv().ok()?;
+                        self.handle_message(connection, &message)?;
+                    }
                     self.record_guard_message(connection);
                 }
                 command = self.commands.recv() => {
@@ -339,6 +341,18 @@ impl Session {
                     }
                 }
                 () = self.clock.sleep_until(Some(proxy_poll_at)) => {}
+            }
+        }
+    }
+
+    async fn send_circuits(&mut self, connection: &mut Connection) {
+        for message_count in 1usize.. {
+            let message = connection.originator.poll_message(self.clock.now(), &mut rand::rng());
+            let Some(message) = message else { return };
+            connection.notify_observer(self.observer.as_ref(), &message);
+            connection.link.sender.send_message(encode(&message));
+            if message_count.is_multiple_of(MESSAGES_PER_YIELD) {
+                tokio::task::yield_now().await;
             }
         }
     }
