@@ -6,14 +6,20 @@
 
 use std::time::Duration;
 
-use tiwa_protocol::{overlay::HEARTBEAT_INTERVAL, time::MonotonicTime};
+use tiwa_protocol::{
+    overlay::{AccessMessage, HEARTBEAT_INTERVAL},
+    time::MonotonicTime,
+};
 
-/// A guard answers a request on an idle link within this time, which allows for one retransmission,
-/// or within [`ANSWER_TIMEOUT_FACTOR`] times the time that connecting took.
+/// A guard answers a request on an idle link within this time, which allows for one retransmission.
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
-const ANSWER_TIMEOUT_FACTOR: u32 = 2;
-/// The same factor between heartbeats, which may follow a full reply on a thin link.
-const HEARTBEAT_TIMEOUT_FACTOR: u32 = 4;
+/// A link that took longer to connect is distant or thin, and its timeouts grow with the excess.
+const FAST_LINK_DELAY: Duration = Duration::from_millis(180);
+const ANSWER_TIMEOUT_FACTOR: u32 = 3;
+/// A heartbeat may follow a full reply, which has this many times the bytes of a handshake.
+const HEARTBEAT_TIMEOUT_FACTOR: u32 = 8;
+/// A link is idle this long after a circuit's event. A reply follows its early copy sooner.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
 /// After a false alarm, the timeouts are twice that silence for this long.
 const BACKOFF_PERIOD: Duration = Duration::from_secs(120);
 /// No timeout exceeds the time that connecting took by more.
@@ -42,7 +48,12 @@ pub(crate) struct GuardLiveness {
     /// The time that connecting took.
     link_delay: Duration,
     message_at: MonotonicTime,
+    /// The time of the latest message that was not about the directory.
+    answer_at: MonotonicTime,
+    idle_at: MonotonicTime,
     request_at: MonotonicTime,
+    /// The time of the request whose acknowledgement measures the round trip.
+    measured_request_at: Option<MonotonicTime>,
     active_until: MonotonicTime,
     /// Since when the guard has owed a message.
     silence: Option<Silence>,
@@ -69,7 +80,10 @@ impl GuardLiveness {
         Self {
             link_delay,
             message_at: now,
+            answer_at: now,
+            idle_at: now,
             request_at: now,
+            measured_request_at: None,
             active_until: now,
             silence: None,
             is_suspected: false,
@@ -85,9 +99,14 @@ impl GuardLiveness {
         (self.request_at, self.active_until) = (now, now + ACTIVE_PERIOD);
         // An earlier search may have ended without a result.
         self.is_suspected = false;
-        if !has_circuits {
-            self.silence.get_or_insert(Silence { started_at: now, is_round_trip: true });
+        if !has_circuits && now >= self.idle_at {
+            self.expect_answer(now);
         }
+    }
+
+    fn expect_answer(&mut self, now: MonotonicTime) {
+        self.silence.get_or_insert(Silence { started_at: now, is_round_trip: true });
+        self.measured_request_at.get_or_insert(now);
     }
 
     /// Notes whether the guard owes a report on a circuit, and so sends heartbeats.
@@ -100,18 +119,25 @@ impl GuardLiveness {
     }
 
     /// Notes any message. Returns the guard's round trip, if the client should compare it with a standby.
-    pub fn record_message(&mut self, now: MonotonicTime) -> Option<Duration> {
+    pub fn record_message(
+        &mut self,
+        message: &AccessMessage,
+        now: MonotonicTime,
+    ) -> Option<Duration> {
         self.message_at = now;
         let was_suspected = std::mem::take(&mut self.is_suspected);
-        let has_lagged = self.lag_allowance_end.take().is_some();
-        let Silence { started_at, is_round_trip } = self.silence.take()?;
-        let duration = now.duration_since(started_at);
-        if was_suspected {
-            self.backoff = (2 * duration, now + BACKOFF_PERIOD);
+        if let Some(silence) = self.silence.take().filter(|_| was_suspected) {
+            self.backoff = (2 * now.duration_since(silence.started_at), now + BACKOFF_PERIOD);
         }
-        if !is_round_trip || has_lagged {
-            return None;
+        if self.lag_allowance_end.take().is_some() {
+            self.measured_request_at = None;
         }
+        match message {
+            AccessMessage::Acknowledgement => self.answer_at = now,
+            AccessMessage::Event { .. } => (self.answer_at, self.idle_at) = (now, now + IDLE_DELAY),
+            _ => return None,
+        }
+        let duration = now.duration_since(self.measured_request_at.take()?);
         let is_late = duration > self.compute_base_timeout(true);
         self.late_answer_count = if is_late { self.late_answer_count + 1 } else { 0 };
         (self.late_answer_count >= MAX_LATE_ANSWER_COUNT && now >= self.next_comparison_at).then(
@@ -132,8 +158,13 @@ impl GuardLiveness {
         let own_deadline = match self.silence {
             _ if self.is_suspected => None,
             Some(silence) => Some(silence.started_at + self.compute_timeout(silence)),
-            None => Some(self.message_at + PROBE_INTERVAL + self.link_delay / 2)
-                .filter(|&probe_at| self.is_active(probe_at)),
+            None => {
+                // Pushes show that the guard runs, but not whether it is still late.
+                let is_late = self.late_answer_count > 0 && self.measured_request_at.is_none();
+                let quiet_since = if is_late { self.answer_at } else { self.message_at };
+                Some(quiet_since + PROBE_INTERVAL + self.link_delay / 2)
+                    .filter(|&probe_at| self.is_active(probe_at))
+            }
         };
         let deadline = own_deadline.into_iter().chain(close_at).min()?;
         Some(deadline.max(self.lag_allowance_end.unwrap_or_default()))
@@ -159,7 +190,7 @@ impl GuardLiveness {
             self.is_suspected = true;
             LivenessAction::ConnectToStandby
         } else {
-            self.silence = Some(Silence { started_at: now, is_round_trip: true });
+            self.expect_answer(now);
             self.lag_allowance_end = None;
             LivenessAction::SendProbe
         }
@@ -172,17 +203,17 @@ impl GuardLiveness {
     }
 
     fn compute_base_timeout(&self, is_round_trip: bool) -> Duration {
+        let excess = self.link_delay.saturating_sub(FAST_LINK_DELAY);
         match is_round_trip {
-            true => MIN_ANSWER_TIMEOUT.max(ANSWER_TIMEOUT_FACTOR * self.link_delay),
-            false => (MIN_ANSWER_TIMEOUT + HEARTBEAT_INTERVAL)
-                .max(HEARTBEAT_TIMEOUT_FACTOR * self.link_delay),
+            true => MIN_ANSWER_TIMEOUT + ANSWER_TIMEOUT_FACTOR * excess,
+            false => MIN_ANSWER_TIMEOUT + HEARTBEAT_INTERVAL + HEARTBEAT_TIMEOUT_FACTOR * excess,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{LivenessAction::*, *};
+    use super::{AccessMessage::Acknowledgement, LivenessAction::*, *};
 
     fn at_ms(time_ms: u64) -> MonotonicTime {
         MonotonicTime(Duration::from_millis(time_ms))
@@ -200,7 +231,7 @@ mod tests {
         assert_eq!(liveness.handle_timeout(None, at_ms(400)), ConnectToStandby);
         assert_eq!(liveness.get_deadline(None), None);
         for (message_ms, request_ms, expected_ms) in [(700, 1000, 1400), (1080, 121_000, 400)] {
-            liveness.record_message(at_ms(message_ms));
+            liveness.record_message(&Acknowledgement, at_ms(message_ms));
             liveness.record_request(false, at_ms(request_ms));
             assert_eq!(liveness.get_deadline(None), Some(at_ms(request_ms + expected_ms)));
         }
@@ -220,10 +251,13 @@ mod tests {
     #[test]
     fn probes_end_2_minutes_after_the_last_request() {
         let (mut liveness, mut probe_count) = (start_request(), 0);
-        liveness.record_message(at_ms(80));
+        liveness.record_message(&Acknowledgement, at_ms(80));
         while let Some(deadline) = liveness.get_deadline(None) {
             assert_eq!(liveness.handle_timeout(None, deadline), SendProbe);
-            assert_eq!(liveness.record_message(deadline + Duration::from_millis(80)), None);
+            assert_eq!(
+                liveness.record_message(&Acknowledgement, deadline + Duration::from_millis(80)),
+                None
+            );
             probe_count += 1;
         }
         assert_eq!(probe_count, 85);
@@ -234,7 +268,7 @@ mod tests {
         let mut liveness = start_request();
         let compared_indexes = (0..130).filter(|index| {
             liveness.record_request(false, at_ms(1000 * index));
-            liveness.record_message(at_ms(1000 * index + 500)).is_some()
+            liveness.record_message(&Acknowledgement, at_ms(1000 * index + 500)).is_some()
         });
         assert_eq!(Vec::from_iter(compared_indexes), [1, 121]);
     }

@@ -304,7 +304,6 @@ impl Session {
                         let message = connection.link.messages.try_recv().ok()?;
                         self.handle_message(connection, &message)?;
                     }
-                    self.record_guard_message(connection);
                 }
                 command = self.commands.recv() => {
                     self.handle_command(connection, command?);
@@ -373,10 +372,10 @@ impl Session {
     }
 
     /// Ends a suspicion that the guard is down, and starts a comparison if it is slow.
-    fn record_guard_message(&mut self, connection: &mut Connection) {
+    fn record_guard_message(&mut self, connection: &mut Connection, message: &AccessMessage) {
         connection.suspicion_deadline = None;
         self.search.take_if(|search| search.slow_round_trip.is_none());
-        if let Some(round_trip) = connection.liveness.record_message(self.clock.now()) {
+        if let Some(round_trip) = connection.liveness.record_message(message, self.clock.now()) {
             self.start_search(connection, Some(round_trip));
         }
     }
@@ -416,10 +415,11 @@ impl Session {
         }
     }
 
-    fn handle_message(&self, connection: &mut Connection, message: &[u8]) -> Option<()> {
+    fn handle_message(&mut self, connection: &mut Connection, message: &[u8]) -> Option<()> {
         connection.view.record_message(message.len());
         let message = decode(message).ok()?;
         connection.notify_observer(self.observer.as_ref(), &message);
+        self.record_guard_message(connection, &message);
         let originator = &mut connection.originator;
         match message {
             AccessMessage::Event { circuit_id, event } => {
