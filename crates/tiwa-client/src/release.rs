@@ -121,17 +121,29 @@ impl Client {
         interval_ms: u64,
         min_time_ms: u64,
     ) -> Result<CompletedCheckIn, ClientError> {
+        self.check_in_ahead(key, interval_ms, min_time_ms, 0).await
+    }
+
+    /// Like [`Self::check_in_at`], and postpones the deadline by `lead_ms` more, up to 10 years.
+    pub async fn check_in_ahead(
+        &self,
+        key: CheckInKey,
+        interval_ms: u64,
+        min_time_ms: u64,
+        lead_ms: u64,
+    ) -> Result<CompletedCheckIn, ClientError> {
         let record_id = key.record_id();
         let mut driver = self.start_driver(record_id).await?;
         let (network, now) = (self.network(), self.clock.now());
         let mut operation = CheckInOperation::new(
             key,
             network.get_configuration(&record_id),
-            interval_ms,
+            interval_ms.max(lead_ms),
             NetworkClock::new(network.estimate_time_ms().max(min_time_ms), now),
             now,
             &mut rand::rng(),
-        );
+        )
+        .with_lead(lead_ms, now);
         let replace_guard = async {
             sleep(CHECK_IN_GUARD_TIMEOUT).await;
             self.link_activity.wait_until_idle().await;

@@ -10,6 +10,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream};
+use tiwa_protocol::release::MAX_LEAD_MS;
 use tokio::{
     sync::{Notify, Semaphore, mpsc, watch},
     task::JoinSet,
@@ -47,11 +48,14 @@ pub struct CheckInOptions {
     pub spread: Duration,
     /// No retry starts later than this after a release's first failure. The default is 10 minutes.
     pub retry_timeout: Duration,
+    /// A Unix time, at most 10 years away, before which no release then fires, except at its final
+    /// deadline. Later check-ins count from their own time again, and bring no deadline forward.
+    pub until_ms: Option<u64>,
 }
 
 impl Default for CheckInOptions {
     fn default() -> Self {
-        Self { spread: Duration::ZERO, retry_timeout: OUTAGE_TIMEOUT }
+        Self { spread: Duration::ZERO, retry_timeout: OUTAGE_TIMEOUT, until_ms: None }
     }
 }
 
@@ -80,6 +84,8 @@ pub struct Pass<'a> {
     /// As of the start. It may lack the records that have no release.
     pub cache: Index,
     pub is_check_in: bool,
+    /// As in [`CheckInOptions`].
+    pub until_ms: Option<u64>,
     /// Bounds the concurrent reads. A delayed check-in holds no permit.
     read_permits: Arc<Semaphore>,
     /// Has one receiver for each task that is using the network.
@@ -103,6 +109,7 @@ impl<'a> Pass<'a> {
         Self {
             cache,
             is_check_in,
+            until_ms: None,
             read_permits,
             activities,
             activity_started,
@@ -120,6 +127,13 @@ impl<'a> Pass<'a> {
     /// It does not retry.
     pub fn for_single_check_in() -> Self {
         Self::new(Index::default(), true, Duration::ZERO, &|_| {})
+    }
+
+    /// Returns how far a check-in at the Unix time `time_ms` must be dated ahead.
+    pub fn compute_lead_ms(&self, time_ms: u64, interval_ms: u64) -> u64 {
+        let lead_ms =
+            self.until_ms.unwrap_or(0).saturating_sub(time_ms.saturating_add(interval_ms));
+        lead_ms.min(MAX_LEAD_MS)
     }
 
     pub async fn acquire_read_permit(&self, client: &Client) -> ReadPermit {
@@ -163,6 +177,20 @@ impl<'a> Pass<'a> {
         // Otherwise the retries of an owner's releases would reach their committees together.
         sleep(delay.mul_f64(rand::random_range(0.5..1.5))).await;
         Ok(())
+    }
+
+    /// Repeats `attempt` as [`Self::wait_for_retry`] allows.
+    pub async fn repeat_until_answered<T, Attempt: Future<Output = Result<T, VaultError>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, VaultError> {
+        let mut outage = self.create_outage();
+        loop {
+            match attempt().await {
+                Err(error) => self.wait_for_retry(&mut outage, error).await?,
+                result => return result,
+            }
+        }
     }
 
     fn report_still_trying(&self) {
@@ -209,9 +237,17 @@ impl Vault {
         options: CheckInOptions,
         on_progress: impl Fn(CheckInProgress) + Sync,
     ) -> Result<ReleaseReport, VaultError> {
+        match options.until_ms.map(|it| it.checked_sub(self.estimate_network_time_ms())) {
+            Some(None) => return Err(VaultError::DeadlinePassed),
+            Some(Some(delay_ms)) if delay_ms > MAX_LEAD_MS => {
+                return Err(VaultError::DeadlineTooFar);
+            }
+            _ => {}
+        }
         // Without the cache, the release index names every release, as on a new device.
         let cache = self.state.load_releases([]).unwrap_or_default();
         let pass = Pass::new(cache, true, options.retry_timeout, &on_progress);
+        let pass = Pass { until_ms: options.until_ms, ..pass };
         let vault = self.fork_connection();
         let _activity = options.spread.is_zero().then(|| pass.start_activity());
         let mut report = tokio::select! {
@@ -298,6 +334,11 @@ impl Vault {
             never = self.verify_schedule(schedule, entries_read), if pass.is_check_in && schedule.has_delay() => match never {},
         };
         let _activity = pass.start_activity();
+        Box::pin(self.repeat_outdated_visits(pass, &mut visits)).await;
+        let key_result = match discovery.index.as_ref().filter(|_| pass.is_check_in) {
+            Some(index) => Box::pin(self.reconcile_key(pass, index, &mut visits)).await,
+            None => Ok(()),
+        };
         for visit in &mut visits {
             self.resolve_release_intent(pass, visit, discovery.index.as_ref());
         }
@@ -315,6 +356,7 @@ impl Vault {
             has_lost_entries: discovery.has_lost_entries(),
             discovery_error: discovery.error,
             index_error: index_result.err(),
+            key_error: key_result.err(),
             ..report
         }
     }

@@ -82,6 +82,18 @@ pub enum VaultError {
         "the final deadline must not be before the next deadline, and can only move later; nothing was changed"
     )]
     FinalDeadlineTooEarly,
+    /// The check-in key has a valid checksum, and a quorum confirmed that it has no list.
+    #[error("this network has no such check-in key; check each word, and the network file")]
+    UnknownCheckInKey,
+    /// The owner has revoked the check-in key, or is revoking it.
+    #[error("the owner has revoked this check-in key")]
+    RevokedCheckInKey,
+    /// A holder of the check-in key has made its list unchangeable.
+    #[error("someone has damaged the check-in key's list; revoke the key")]
+    FrozenKeyList,
+    /// The release index may lack a release, which a check-in key or its revocation would miss.
+    #[error("the list of releases has lost entries; `tiwa release list` says what to do")]
+    IncompleteReleaseIndex,
     /// The owner has the most locked releases.
     #[error("an owner can have at most {MAX_LOCK_COUNT} locked releases, fired ones included")]
     TooManyLocks,
@@ -102,7 +114,9 @@ pub enum VaultError {
     #[error("the list of names is unconfirmed, because too many members are missing")]
     UnconfirmedCatalog,
     /// The record's release has fired.
-    #[error("too late: the release has fired, and the record can no longer be changed or removed")]
+    #[error(
+        "too late: the release has fired, and that version can no longer be changed or removed"
+    )]
     Fired,
     /// A release has this many distinct recipients.
     #[error("a release needs 1 to {MAX_RECIPIENTS} recipients, not {0}")]

@@ -15,6 +15,7 @@ use tiwa_protocol::release::{CheckInKey, Delegation};
 use super::{
     ReleaseCode, Vault, VaultError,
     index::Firing,
+    key_list::ListedRelease,
     release_index::{IndexCopy, ReleaseIndex},
 };
 use crate::{Policy, RecordKeys, Secret};
@@ -85,6 +86,16 @@ impl LockEntry {
     pub fn build_check_in_key(&self) -> CheckInKey {
         let signing_key = SigningKey::from_secret(&self.check_in_seed);
         CheckInKey::for_delegate(signing_key, self.owner_key, self.delegation)
+    }
+
+    pub fn to_listed_release(&self) -> ListedRelease {
+        ListedRelease {
+            owner_key: self.owner_key,
+            delegation: self.delegation,
+            check_in_seed: self.check_in_seed.clone(),
+            interval_ms: self.interval_ms,
+            locked_deadline_ms: Some(self.first_deadline_ms),
+        }
     }
 
     pub fn build_header_keys(&self) -> RecordKeys {
@@ -167,7 +178,7 @@ impl Vault {
             self.update_index_copy(IndexCopy::Primary, &update),
             self.update_index_copy(IndexCopy::LockBackup, &update)
         );
-        primary.and(backup)
+        primary.and(backup).map(drop)
     }
 
     /// Lists the keys with which this device reads and postpones each locked release.

@@ -132,11 +132,16 @@ impl Vault {
         // A check-in names no version, so it needs neither read.
         let (_activity, key) = (pass.start_activity(), entry.build_check_in_key());
         let min_time_ms = *time_ms.as_ref().unwrap_or(&0);
-        let result = self.client.check_in_at(key, entry.interval_ms, min_time_ms).await;
+        let lead_ms = time_ms.as_ref().map_or(0, |&it| pass.compute_lead_ms(it, entry.interval_ms));
+        let result = self.client.check_in_ahead(key, entry.interval_ms, min_time_ms, lead_ms).await;
         let saved = self.collect_faults(result, |completed| &completed.faults)?.saved;
         visit.check_in_ms = visit.check_in_ms.max(Some(saved.check_in.time_ms));
         header?;
-        let time_ms = time_ms.unwrap_or_else(|_| self.estimate_network_time_ms());
+        let time_ms = match time_ms {
+            // A lead needs the committee's time.
+            Err(_) if pass.until_ms.is_none() => self.estimate_network_time_ms(),
+            result => result?,
+        };
         Ok(Some(entry.compute_state(visit.check_in_ms, time_ms)))
     }
 

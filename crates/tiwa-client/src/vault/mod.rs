@@ -13,6 +13,7 @@ pub mod catalog_page;
 mod catalog_repair;
 mod catalog_update;
 mod check_in;
+mod check_in_key;
 mod checkpoint;
 #[doc(hidden)]
 pub mod chunk_ledger;
@@ -37,6 +38,9 @@ mod incomplete_output;
 pub mod index;
 mod index_file;
 mod index_lock;
+mod key_check_in;
+mod key_list;
+mod key_revocation;
 mod ledger_file;
 #[doc(hidden)]
 pub mod listing;
@@ -76,6 +80,7 @@ mod staging;
 pub mod state;
 #[doc(hidden)]
 pub mod stream_root;
+mod successors;
 mod tokens;
 mod transfer;
 #[doc(hidden)]
@@ -96,6 +101,7 @@ use std::{
 
 pub use batch::ResultCallback;
 pub use check_in::{CheckInOptions, CheckInProgress};
+pub use check_in_key::{CHECK_IN_KEY_WORD_COUNT, CheckInKeyError, CheckInWords};
 use consent::ConsentHandler;
 pub use consent::Hazard;
 pub use data_loss::RecordLoss;
@@ -107,6 +113,7 @@ pub use export::SavedCopy;
 pub use file_name::{REHEARSAL_FILE_NAME, RENAME_LIST_FILE_NAME, Rename};
 pub use inbox::{IdentityFileError, Inbox, parse_identities};
 use index::{CachedRecord, ContentSummary, Index, derive_record_index};
+pub use key_revocation::Revocation;
 pub use listing::DirectoryEntry;
 pub use locked_release::LockedPlan;
 pub use outage::is_transient;
@@ -158,6 +165,7 @@ struct SharedState {
     faults: Mutex<BTreeSet<MemberFault>>,
     pause: transfer::SharedPause,
     busy_policy: BusyPolicy,
+    successors: Mutex<successors::SuccessorMemory>,
 }
 
 impl Default for SharedState {
@@ -167,6 +175,7 @@ impl Default for SharedState {
             faults: Mutex::default(),
             pause: Mutex::default(),
             busy_policy: BusyPolicy::with_timeout(LONG_BUSY_TIMEOUT),
+            successors: Mutex::default(),
         }
     }
 }
@@ -296,6 +305,7 @@ impl Vault {
             deadlines::CHECK_IN_FILE_NAME,
             lock_list::LOCKS_FILE_NAME,
             seen_releases::SEEN_RELEASES_FILE_NAME,
+            successors::SUCCESSORS_FILE_NAME,
         ] {
             state.copy_into_memory(&self.state, file_name);
         }

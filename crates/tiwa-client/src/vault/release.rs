@@ -56,7 +56,11 @@ impl Vault {
             let (base_version, interval_ms) = (plan.record.version, plan.interval_ms());
             let (entry, stopwatch) =
                 (ReleaseEntry { base_version, interval_ms }, Stopwatch::start());
-            self.add_release_entry(&plan.record.name, entry).await?;
+            let revocation_count = self.add_release_entry(&plan.record.name, entry).await?;
+            if plan.draft.policy.count_revocations() < revocation_count {
+                plan.draft.policy.first_deadline_ms = plan.deadline_ms;
+                plan.draft.policy.apply_revocations(revocation_count);
+            }
             if !stopwatch.is_within(MAX_ENTRY_DELAY) {
                 self.check_deadline(&self.derive_keys(record_index), plan.deadline_ms).await?;
             }

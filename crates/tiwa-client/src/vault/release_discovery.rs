@@ -5,6 +5,8 @@ use std::time::Duration;
 use super::{
     Vault, VaultError,
     check_in::{CheckInProgress, Pass},
+    check_in_key::KeyState,
+    index::derive_record_index,
     lock_list::{LockEntries, merge_lock},
     release_index::{IndexCopy, ReleaseIndex},
     release_scan::{FoundCallback, ReleaseScan},
@@ -24,6 +26,7 @@ pub struct Discovery {
     pub index: Option<ReleaseIndex>,
     /// The locked releases in the index, and in its backup if the index may lack some.
     pub locks: LockEntries,
+    backup_key_state: KeyState,
     /// Why a scan has replaced the index.
     index_error: Option<VaultError>,
     index_failure_count: usize,
@@ -119,6 +122,7 @@ impl Vault {
         let (backup, result) = tokio::join!(read_backup, self.continue_scan(scan, on_found));
         if let Some(backup) = backup.transpose()? {
             discovery.add_locks(&backup.index);
+            discovery.backup_key_state = backup.index.key_state;
         }
         result?;
         let scan = discovery.scan.get_or_insert_default();
@@ -147,20 +151,23 @@ impl Vault {
             let visited = visits.iter().filter_map(|it| Some((&it.name, it.entry.as_ref()?)));
             for (name, entry) in scanned.iter().chain(visited) {
                 index.merge_entry(name, *entry);
+                self.share_successor(derive_record_index(&self.seed, name), &mut index.successors);
             }
             // It counts as complete only with the locked releases of its backup.
             if scanned_generation.is_some_and(|generation| generation != 0) {
                 discovery.locks.values().for_each(|entry| merge_lock(&mut index.locks, entry));
+                index.key_state.merge(&discovery.backup_key_state);
             }
             self.remove_cancelled_entries(index, visits);
             index.is_complete |= scanned_generation == Some(index.generation);
             // An unconfirmed index is saved as incomplete, so that the next scan counts.
             Ok((scanned_generation.is_some() && !previous.is_complete)
+                || index.successors != previous.successors
                 || !index.entries.keys().eq(previous.entries.keys())
                 || (index.entries.values().zip(previous.entries.values()))
                     .any(|(entry, previous)| entry.interval_ms < previous.interval_ms))
         };
-        if update(&mut index)? { self.update_release_index(update).await } else { Ok(()) }
+        if update(&mut index)? { self.update_release_index(update).await.map(drop) } else { Ok(()) }
     }
 
     /// An unreadable cache removes nothing, which only costs a read of each cancelled record.
@@ -176,7 +183,7 @@ impl Vault {
                     version >= cached.version
                 })
             {
-                index.remove_cancelled_entry(&visit.name, cached);
+                self.remove_unfired_entry(index, &visit.name, cached);
             }
         }
     }

@@ -55,6 +55,7 @@ impl Vault {
                 fired.into_iter().for_each(|record| record.record_firing(Firing::Acknowledged));
             }
         };
+        let result = result.and(self.acknowledge_earlier_firings(&indexes));
         self.update_index(update).and(result).and(self.acknowledge_lock_firings(names))
     }
 

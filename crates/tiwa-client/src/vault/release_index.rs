@@ -9,6 +9,7 @@
 
 use std::{
     collections::BTreeMap,
+    mem::take,
     ops::ControlFlow::{Break, Continue},
 };
 
@@ -16,7 +17,12 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::{decode, encode};
 
 use super::{
-    Vault, VaultError, index::CachedRecord, lock_list::LockEntries, retry::retry_on_conflict,
+    Vault, VaultError,
+    check_in_key::KeyState,
+    index::{CachedRecord, derive_record_index},
+    lock_list::LockEntries,
+    retry::retry_on_conflict,
+    successors::Successors,
 };
 use crate::{OperationError, Plaintext, ReadHint, ReadValue, RecordKeys, Version};
 
@@ -26,7 +32,7 @@ pub const MAX_RELEASE_COUNT: usize = 4096;
 #[derive(Serialize, Deserialize)]
 enum EncodedIndex {
     V1(ReleaseIndex),
-    V2(ReleaseIndex, LockEntries),
+    V2(ReleaseIndex, LockEntries, KeyState, Successors),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,13 +45,18 @@ pub struct ReleaseIndex {
     pub generation: u64,
     #[serde(skip)]
     pub locks: LockEntries,
+    #[serde(skip)]
+    pub key_state: KeyState,
+    /// The records that hold the entries' releases, for the names whose first record has fired.
+    #[serde(skip)]
+    pub successors: Successors,
 }
 
 /// A record in the format of the index.
 #[derive(Clone, Copy)]
 pub enum IndexCopy {
     Primary = 0,
-    /// It has only the locked releases.
+    /// It has only the locked releases and the state of the check-in key.
     LockBackup = 1,
 }
 
@@ -78,6 +89,16 @@ impl ReleaseEntry {
 }
 
 impl ReleaseIndex {
+    fn into_bytes(mut self) -> Vec<u8> {
+        let (locks, successors) = (take(&mut self.locks), take(&mut self.successors));
+        let key_state = take(&mut self.key_state);
+        encode(&match locks.is_empty() && successors.is_empty() && key_state == KeyState::default()
+        {
+            true => EncodedIndex::V1(self),
+            false => EncodedIndex::V2(self, locks, key_state, successors),
+        })
+    }
+
     /// Keeps the higher `base_version`, and then the shorter interval, since devices finish in any order.
     pub fn merge_entry(&mut self, name: &str, entry: ReleaseEntry) {
         let listed = self.entries.entry(name.to_owned()).or_insert(entry);
@@ -95,34 +116,55 @@ impl ReleaseIndex {
 
 impl Vault {
     /// Saves `entry`, even if the index has it: only receipts prove that no write will replace it.
+    /// Returns the number of revoked check-in keys.
     pub(super) async fn add_release_entry(
         &self,
         name: &str,
         entry: ReleaseEntry,
-    ) -> Result<(), VaultError> {
+    ) -> Result<u16, VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
         let add_entry = |index: &mut ReleaseIndex| {
             if index.entries.len() >= MAX_RELEASE_COUNT && !index.entries.contains_key(name) {
                 return Err(VaultError::TooManyReleases);
             }
             index.merge_entry(name, entry);
+            self.share_successor(record_index, &mut index.successors);
             Ok(true)
         };
-        self.update_release_index(add_entry).await
+        Ok(self.update_release_index(add_entry).await?.key_state.revocation_count)
     }
 
     /// Ignores a failure, which must not hide that `cancellation` is saved. The next check-in on this
     /// device then removes the entry.
     pub(super) async fn remove_release_entry(&self, name: &str, cancellation: &CachedRecord) {
         let remove_entry =
-            |index: &mut ReleaseIndex| Ok(index.remove_cancelled_entry(name, cancellation));
+            |index: &mut ReleaseIndex| Ok(self.remove_unfired_entry(index, name, cancellation));
         let _ = self.update_release_index(remove_entry).await;
     }
 
-    /// Applies `update` to the latest index, and saves the result if `update` returns true.
+    /// Like [`ReleaseIndex::remove_cancelled_entry`], but a name that has fired keeps its entry until it
+    /// is removed, so that every device reports the firing.
+    pub(super) fn remove_unfired_entry(
+        &self,
+        index: &mut ReleaseIndex,
+        name: &str,
+        record: &CachedRecord,
+    ) -> bool {
+        let record_index = derive_record_index(&self.seed, name);
+        let is_kept = record.as_content().is_some() && self.count_successors(record_index) > 0;
+        let is_removed = !is_kept && index.remove_cancelled_entry(name, record);
+        if is_removed {
+            index.successors.remove(&record_index);
+        }
+        is_removed
+    }
+
+    /// Applies `update` to the latest index, and returns the result. If `update` returns true, it saves
+    /// that, and then the list of any check-in key.
     pub(super) async fn update_release_index(
         &self,
         update: impl Fn(&mut ReleaseIndex) -> Result<bool, VaultError>,
-    ) -> Result<(), VaultError> {
+    ) -> Result<ReleaseIndex, VaultError> {
         self.update_index_copy(IndexCopy::Primary, update).await
     }
 
@@ -130,29 +172,31 @@ impl Vault {
         &self,
         copy: IndexCopy,
         update: impl Fn(&mut ReleaseIndex) -> Result<bool, VaultError>,
-    ) -> Result<(), VaultError> {
+    ) -> Result<ReleaseIndex, VaultError> {
         let (keys, update) = (&self.derive_release_index_keys(copy), &update);
-        retry_on_conflict(None, |conflicting_version: Option<Version>| async move {
-            let StoredIndex { mut index, version, is_confirmed } =
-                self.read_index_copy(copy).await?;
-            if !update(&mut index)? {
-                return Ok(Break(()));
-            }
-            // If the index is still unconfirmed after a conflict, that version is unreadable.
-            let base_version = version.max(conflicting_version.filter(|_| !is_confirmed));
-            let content = encode(&match std::mem::take(&mut index.locks) {
-                locks if locks.is_empty() => EncodedIndex::V1(index),
-                locks => EncodedIndex::V2(index, locks),
-            });
-            let content = Some((Plaintext { name: String::new(), content }, None));
-            match self.save_version(keys, content, base_version).await {
-                Err(error) if error.may_be_contention() => {
-                    Ok(Continue(error.get_conflicting_version()))
+        let (index, is_saved) =
+            retry_on_conflict(None, |conflicting_version: Option<Version>| async move {
+                let StoredIndex { mut index, version, is_confirmed } =
+                    self.read_index_copy(copy).await?;
+                if !update(&mut index)? {
+                    return Ok(Break((index, false)));
                 }
-                result => result.map(|_| Break(())),
-            }
-        })
-        .await
+                // If the index is still unconfirmed after a conflict, that version is unreadable.
+                let base_version = version.max(conflicting_version.filter(|_| !is_confirmed));
+                let content = index.clone().into_bytes();
+                let content = Some((Plaintext { name: String::new(), content }, None));
+                match self.save_version(keys, content, base_version).await {
+                    Err(error) if error.may_be_contention() => {
+                        Ok(Continue(error.get_conflicting_version()))
+                    }
+                    result => result.map(|_| Break((index, true))),
+                }
+            })
+            .await?;
+        if let (IndexCopy::Primary, true, Some(key)) = (copy, is_saved, &index.key_state.key) {
+            Box::pin(self.save_key_list(key)).await?;
+        }
+        Ok(index)
     }
 
     pub(super) async fn read_release_index(&self) -> Result<StoredIndex, VaultError> {
@@ -180,8 +224,11 @@ impl Vault {
         };
         let mut index = match encoded {
             EncodedIndex::V1(index) => index,
-            EncodedIndex::V2(index, locks) => ReleaseIndex { locks, ..index },
+            EncodedIndex::V2(index, locks, key_state, successors) => {
+                ReleaseIndex { locks, key_state, successors, ..index }
+            }
         };
+        self.learn_successors(&index.successors);
         if !is_confirmed {
             (index.is_complete, index.generation) = (false, rand::random());
         }
@@ -208,6 +255,7 @@ mod tests {
             ReleaseCode,
             lock_list::{LockEntry, MAX_LOCK_COUNT},
             state::StateDirectory,
+            successors::Successor,
         },
         *,
     };
@@ -268,6 +316,8 @@ mod tests {
             (keys.record_id(), LockEntry::new(name, (&code, &keys), &policy, u64::MAX))
         };
         let locks = (0..MAX_LOCK_COUNT).map(build_lock).collect();
-        assert!(encode(&EncodedIndex::V2(index, locks)).len() < MAX_CONTENT_BYTES);
+        let successor = Successor { count: u32::MAX, min_version: base_version };
+        let successors = (0..MAX_RELEASE_COUNT as u64).map(|it| (!it, successor)).collect();
+        assert!(ReleaseIndex { locks, successors, ..index }.into_bytes().len() < MAX_CONTENT_BYTES);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiwa_protocol::release::draw_extension_ms;
+use tiwa_protocol::release::{MAX_LEAD_MS, draw_extension_ms};
 
 use super::{
     Hazard, ProgressCallback, RecordInfo, Vault, VaultError,
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{Plaintext, Recipient, ReleaseDraft, ReleaseNote, stopwatch::Stopwatch};
 
-pub(super) const MAX_INTERVAL_MS: u64 = 3653 * 24 * 3_600_000;
+pub(super) const MAX_INTERVAL_MS: u64 = MAX_LEAD_MS;
 
 /// The terms to set. Each `None` keeps that term of the record's current release.
 #[derive(Clone, Default)]
@@ -166,6 +166,8 @@ impl Vault {
         match current.filter(|_| change.deadline.is_none()) {
             Some(release) => draft.policy.check_in_offset_ms = release.policy.check_in_offset_ms,
             None => {
+                let revocation_count = current.map(|release| release.policy.count_revocations());
+                draft.policy.apply_revocations(revocation_count.unwrap_or(0));
                 // One of the two has no random extension.
                 let requested_deadline_ms = first_deadline_ms.min(status.time_ms + interval_ms);
                 draft.policy.supersede_check_in(status.check_in_ms, requested_deadline_ms);

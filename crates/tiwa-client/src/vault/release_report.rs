@@ -28,6 +28,8 @@ pub struct ReleaseReport {
     pub has_lost_entries: bool,
     /// Why the release index was not brought up to date. This report is not affected.
     pub index_error: Option<VaultError>,
+    /// Why a check-in did not bring the check-in key, or its revocation, up to date.
+    pub key_error: Option<VaultError>,
     /// The names of the locked releases that this device knew, and that their codes have since cancelled.
     pub cancelled_locks: Vec<String>,
     /// The visited records of which a quorum confirmed that they have no release.
@@ -81,7 +83,7 @@ pub enum ReleaseState {
 }
 
 impl ReleaseReport {
-    fn new(mut releases: Vec<ReleaseInfo>, index: &Index) -> Self {
+    pub(super) fn new(mut releases: Vec<ReleaseInfo>, index: &Index) -> Self {
         releases.sort_by(|left, right| left.name.cmp(&right.name));
         let has_lost_entries = index.has_lost_entries();
         Self {
@@ -89,6 +91,7 @@ impl ReleaseReport {
             discovery_error: None,
             has_lost_entries,
             index_error: None,
+            key_error: None,
             cancelled_locks: Vec::new(),
             cancelled_indexes: BTreeSet::new(),
             visited_versions: BTreeMap::new(),
@@ -153,7 +156,8 @@ impl Vault {
                 state: Ok(state),
             })
         });
-        Ok(ReleaseReport::new(releases.chain(self.describe_cached_locks()).collect(), &index))
+        let releases = releases.chain(self.describe_cached_locks());
+        Ok(ReleaseReport::new(releases.chain(self.describe_cached_firings()?).collect(), &index))
     }
 
     /// Brings one record up to date in the cache, and lists its release, if any. It first waits up to
@@ -215,6 +219,10 @@ impl Vault {
         let _ = self.cache_check_in_times(&check_in_times);
         let (acknowledged_indexes, has_unstored_firings) =
             self.store_firings(&Vec::from_iter(visits.iter().map(|(_, visit)| visit)));
+        let earlier_firings =
+            self.describe_earlier_firings(visits.iter().map(|(_, visit)| {
+                (visit.name.as_str(), visit.record_index, visit.state.is_some())
+            }));
         let releases = visits.into_iter().filter_map(|(record, visit)| {
             let is_acknowledged = acknowledged_indexes.contains(&visit.record_index);
             describe_visit(visit, record, is_acknowledged)
@@ -223,7 +231,7 @@ impl Vault {
             cancelled_indexes,
             visited_versions,
             has_unstored_firings,
-            ..ReleaseReport::new(releases.collect(), index)
+            ..ReleaseReport::new(releases.chain(earlier_firings).collect(), index)
         }
     }
 

@@ -1,5 +1,6 @@
 //! Reads one record's release, and in a check-in postpones it.
 
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -28,6 +29,8 @@ pub struct Target {
 pub struct Visit {
     pub name: String,
     pub record_index: u64,
+    /// How many of the name's records this device knew to be replaced, before the visit.
+    pub successor_count: u32,
     /// The latest version, if it was read.
     pub version: Option<Version>,
     /// Like `version`, but never taken from the cache.
@@ -99,6 +102,19 @@ impl Vault {
         }
     }
 
+    /// Repeats each of `visits` that found a firing in a record which has since proved to have a
+    /// successor. The release index can show that while the successor itself is unreadable.
+    pub(super) async fn repeat_outdated_visits(&self, pass: &Pass<'_>, visits: &mut [Visit]) {
+        let outdated = visits.iter_mut().filter(|visit| {
+            matches!(visit.state, Some(Err(VaultError::Fired)))
+                && self.count_successors(visit.record_index) > visit.successor_count
+        });
+        let repeats = outdated.map(|visit| async {
+            *visit = self.visit_until_answered(pass, Target::new(visit.name.clone(), 1)).await;
+        });
+        join_all(Vec::from_iter(repeats)).await;
+    }
+
     /// Drops the intent of an interrupted [`Self::set_release`] if the visited version, which has no
     /// release, has replaced the base of that write. The base of a change has a release, and that
     /// of a new release is in `index`.
@@ -127,7 +143,8 @@ impl Vault {
         let record_index = derive_record_index(&self.seed, &target.name);
         let cached = pass.cache.records.get(&record_index);
         let cached_policy = cached.and_then(CachedRecord::as_release).map(|release| release.policy);
-        let mut visit = Visit { name: target.name.clone(), record_index, ..Visit::default() };
+        let (name, successor_count) = (target.name.clone(), self.count_successors(record_index));
+        let mut visit = Visit { name, record_index, successor_count, ..Visit::default() };
         let permit = pass.acquire_read_permit(&self.client).await;
         let spread_count = if target.is_scheduled { 1 } else { target.release_count };
         delay_read(spread_count).await;
@@ -142,8 +159,7 @@ impl Vault {
         let state = match header.map(|header| header.release) {
             Ok(Some(release)) if release.is_fired => Err(VaultError::Fired),
             Ok(Some(release)) => {
-                let spread_count = pass.is_check_in.then_some(spread_count);
-                self.visit_policy(&mut visit, &release.policy, spread_count, permit).await
+                self.visit_policy(pass, &mut visit, &release.policy, spread_count, permit).await
             }
             Ok(None) if !(pass.is_check_in && is_set_unresolved) => return visit,
             Err(error @ VaultError::Client(ClientError::GuardUnreachable(_))) => Err(error),
@@ -162,7 +178,7 @@ impl Vault {
                 drop(permit);
                 let interval_ms =
                     cached_policy.map_or(target.interval_ms, |policy| policy.interval_ms);
-                let result = self.save_check_in(&mut visit, interval_ms, 0).await;
+                let result = self.save_check_in(&mut visit, interval_ms, (0, 0)).await;
                 // It covers any surviving version, and a write that is still in flight. But no
                 // release that can fire was read.
                 result.and(header).and(Err(VaultError::UnfinishedRelease))
@@ -174,6 +190,7 @@ impl Vault {
         if let Some(fired) = cached.filter(|record| record.is_fired())
             && visit.policy.is_none()
             && state.is_err()
+            && !self.has_successor(record_index, fired.version)
             && (is_lost || self.network().list_data_losses().is_empty())
         {
             let (version, state) = (Some(fired.version), Some(Err(VaultError::Fired)));
@@ -189,45 +206,49 @@ impl Vault {
         Visit { state: Some(state), ..visit }
     }
 
-    /// With a `spread_count` it checks in, delayed as one of that many releases.
+    /// A check-in is delayed as one of `spread_count` releases.
     async fn visit_policy(
         &self,
+        pass: &Pass<'_>,
         visit: &mut Visit,
         policy: &Policy,
-        spread_count: Option<usize>,
+        spread_count: usize,
         read_permit: ReadPermit,
     ) -> Result<ReleaseState, VaultError> {
         let status = match self.query_status(visit.record_index).await {
-            Err(error) if error.is_retryable() && spread_count.is_some() => {
-                self.save_check_in(visit, policy.interval_ms, 0).await?;
-                return Ok(ReleaseState::Postponed);
+            Err(error) if error.is_retryable() && pass.is_check_in => {
+                self.save_check_in(visit, policy.interval_ms, (0, 0)).await?;
+                // A lead needs the committee's time.
+                return pass.until_ms.map_or(Ok(ReleaseState::Postponed), |_| Err(error));
             }
             result => result?,
         };
         drop(read_permit);
         let mut time_ms = status.time_ms;
         visit.check_in_ms = status.check_in_ms;
-        if let Some(spread_count) = spread_count {
+        if pass.is_check_in {
             let remaining_ms =
                 policy.compute_deadline_ms(visit.check_in_ms).saturating_sub(time_ms);
             let delay = draw_check_in_delay(spread_count, remaining_ms, &mut rand::rng());
             sleep(delay).await;
             time_ms += delay.as_millis() as u64;
             let min_time_ms = time_ms + policy.check_in_offset_ms;
-            self.save_check_in(visit, policy.interval_ms, min_time_ms).await?;
+            let lead_ms = pass.compute_lead_ms(time_ms, policy.interval_ms);
+            self.save_check_in(visit, policy.interval_ms, (min_time_ms, lead_ms)).await?;
         }
         let deadline_ms = policy.compute_deadline_ms(visit.check_in_ms);
         Ok(ReleaseState::Pending { deadline_ms, remaining_ms: deadline_ms.saturating_sub(time_ms) })
     }
 
-    async fn save_check_in(
+    pub(super) async fn save_check_in(
         &self,
         visit: &mut Visit,
         interval_ms: u64,
-        min_time_ms: u64,
+        (min_time_ms, lead_ms): (u64, u64),
     ) -> Result<(), VaultError> {
         let keys = self.derive_keys(visit.record_index);
-        let result = self.client.check_in_at(keys.into(), interval_ms, min_time_ms).await;
+        let result =
+            self.client.check_in_ahead(keys.into(), interval_ms, min_time_ms, lead_ms).await;
         if let Err(ClientError::Operation { error: OperationError::Fired(version), .. }) = result {
             visit.version = visit.version.or(Some(version));
         }

@@ -61,7 +61,7 @@ impl Vault {
         cached: Option<&CachedRecord>,
         hint: ReadHint,
     ) -> Result<CompletedRead, VaultError> {
-        let result = self.client.read(&self.derive_keys(record_index), hint).await;
+        let result = self.read_last_successor(record_index, hint).await;
         let read =
             self.collect_faults(result, |read| &read.faults).map_err(|error| match error {
                 ClientError::Operation {
@@ -261,9 +261,11 @@ impl Vault {
         });
         let value = self.summarize_plaintext(record_index, plaintext, release)?;
         let keys = self.derive_keys(record_index);
-        // A scan of the catalog ends at the first absent entry.
+        // A scan of the catalog ends at the first absent entry, and so does a chain of successors.
         let options = WriteOptions {
-            keeps_marker: options.keeps_marker || record_index < NAMED_RECORD_BIT,
+            keeps_marker: options.keeps_marker
+                || record_index < NAMED_RECORD_BIT
+                || self.count_successors(record_index) > 0,
             ..options
         };
         let saved =
@@ -303,8 +305,7 @@ impl Vault {
     }
 
     pub(super) fn derive_keys(&self, record_index: u64) -> RecordKeys {
-        let network_id = self.client.network().directory().network_id();
-        RecordKeys::derive(&self.seed, &network_id, record_index)
+        self.derive_successor_keys(record_index, self.count_successors(record_index))
     }
 
     fn summarize_plaintext(

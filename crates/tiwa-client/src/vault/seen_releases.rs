@@ -196,8 +196,9 @@ impl Vault {
 
     /// Adds the releases that this device saved, which a state without the file has only in `index`.
     pub(super) fn store_own_terms(&self, index: &Index) {
-        let records = index.records.values();
-        self.store_seen_terms(records.filter_map(|it| it.get_name().zip(find_own_terms(it))));
+        let records =
+            index.records.iter().filter(|&(&key, it)| !self.has_successor(key, it.version));
+        self.store_seen_terms(records.filter_map(|(_, it)| it.get_name().zip(find_own_terms(it))));
     }
 
     /// Makes the cancellation of each release in `report` an external change, even if its terms are

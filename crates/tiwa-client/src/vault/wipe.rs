@@ -56,6 +56,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "recovery-pending",
     "releases",
     "settings",
+    "successors",
     "wallet",
 ];
 

@@ -467,7 +467,11 @@ impl Vault {
         let latest = index.records.get(&record_index);
         check_name(latest.and_then(CachedRecord::as_content), name)?;
         if mode == PutMode::Overwrite && latest.is_some_and(CachedRecord::is_fired) {
-            return Err(VaultError::Fired);
+            if !has_content {
+                return Err(VaultError::Fired);
+            }
+            Box::pin(self.create_successor(name)).await?;
+            return Box::pin(self.read_write_base(name, mode, has_content)).await;
         }
         Ok(WriteBase { index, is_confirmed, age: Stopwatch::start() })
     }

@@ -145,7 +145,8 @@ impl<'a> RecordChecker<'a> {
         let recreation = self.find_recreation(release);
         let check_in = self.events.iter().find(|other| {
             let ReleaseEvent::CheckIn { proof: Some(proof) } = other.event else { return false };
-            let deadline_ms = proof.check_in.time_ms.saturating_add(release.policy.interval_ms);
+            let deadline_ms = (proof.check_in.time_ms.saturating_add(release.policy.interval_ms))
+                .saturating_sub(release.policy.check_in_offset_ms);
             // A handoff drops the check-ins of a deleted record together with its marker.
             let is_reclaimed = recreation.as_ref().is_some_and(|recreation| {
                 other.entry.1.end_us < recreation.start_us
@@ -257,7 +258,9 @@ impl<'a> RecordChecker<'a> {
     /// Returns the deadline if every unsaved check-in took effect, with its largest extension.
     fn compute_latest_deadline_ms(&self, policy: &Policy) -> u64 {
         let check_in_times = self.events.iter().filter_map(|event| match event.event {
-            ReleaseEvent::CheckIn { proof: Some(proof) } => Some(proof.check_in.time_ms),
+            ReleaseEvent::CheckIn { proof: Some(proof) } => {
+                Some(proof.check_in.time_ms.saturating_sub(policy.check_in_offset_ms))
+            }
             ReleaseEvent::CheckIn { proof: None } => {
                 Some(event.time_ms.saturating_add(MAX_CHECK_IN_LEAD_MS + policy.interval_ms / 100))
             }

@@ -23,6 +23,11 @@ const RECEIPT_DOMAIN: &str = "tiwa/1/check-in-receipt";
 const MAX_CLOCK_ERROR_MS: u64 = 15_000;
 /// The random extension is up to 1% of the interval, and at most this.
 const MAX_EXTENSION_MS: u64 = 600_000;
+/// A check-in may be dated this far ahead, in addition to its random extension. It is 10 years.
+pub const MAX_LEAD_MS: u64 = 3653 * 24 * 3_600_000;
+/// Each revocation raises [`super::Policy::check_in_offset_ms`] by this, which exceeds every Unix time
+/// before the year 2109.
+pub const REVOCATION_OFFSET_MS: u64 = 1 << 42;
 /// Replaces the time in the encoding of a delegated check-in, whose further fields follow. Any other
 /// check-in therefore keeps its stored form and its receipts.
 const DELEGATED_TAG: u64 = 0xd7a3_91c4_5be8_026f;
@@ -32,8 +37,8 @@ const DELEGATED_TAG: u64 = 0xd7a3_91c4_5be8_026f;
 pub struct CheckIn {
     /// Hashes to the record ID.
     pub owner_key: VerifyingKey,
-    /// Unix time, plus [`super::Policy::check_in_offset_ms`] and a random extension that unlinks the
-    /// check-ins of one owner.
+    /// Unix time, plus [`super::Policy::check_in_offset_ms`], any lead, and a random extension that
+    /// unlinks the check-ins of one owner.
     pub time_ms: u64,
     signature: Signature,
     delegation: Option<Delegation>,
@@ -112,7 +117,9 @@ impl CheckIn {
 
     pub(crate) fn is_current(&self, extension_ms: u64, network_time_ms: u64) -> bool {
         let max_time_ms = self.get_max_time_ms().unwrap_or(u64::MAX);
-        extension_ms <= MAX_EXTENSION_MS
+        // A revocation keeps the deadline, so a revocable key must not move that far ahead.
+        let is_revocable = self.delegation.is_some() && max_time_ms >= REVOCATION_OFFSET_MS - 1;
+        extension_ms <= MAX_EXTENSION_MS + if is_revocable { 0 } else { MAX_LEAD_MS }
             && self.time_ms.abs_diff(max_time_ms.min(network_time_ms + extension_ms))
                 <= MAX_CLOCK_ERROR_MS
     }
@@ -123,6 +130,16 @@ impl Delegation {
     pub fn sign(owner_key: &SigningKey, key: VerifyingKey, max_time_ms: u64) -> Self {
         let signature = owner_key.sign_value(DELEGATION_DOMAIN, &(key, max_time_ms));
         Self { key, max_time_ms, signature }
+    }
+
+    /// Lets `key` postpone the release until its policy has the offset of `revocation_count + 1`
+    /// revocations. Every time that `key` can sign is then in the past.
+    pub fn sign_revocable(
+        owner_key: &SigningKey,
+        key: VerifyingKey,
+        revocation_count: u16,
+    ) -> Self {
+        Self::sign(owner_key, key, (u64::from(revocation_count) + 1) * REVOCATION_OFFSET_MS - 1)
     }
 }
 
@@ -230,6 +247,26 @@ mod tests {
         }
         let longer_form = (own.owner_key, DELEGATED_TAG, own.signature, 7_u64, None::<Delegation>);
         assert!(decode::<CheckIn>(&encode(&longer_form)).is_err());
+    }
+
+    #[test]
+    fn only_a_revocable_key_cannot_date_a_check_in_ahead() {
+        let (time_ms, lead_ms) = (1_800_000_000_000, 30 * 24 * 3_600_000);
+        let delegation =
+            Delegation::sign_revocable(&derive_key(1), derive_key(2).verifying_key(), 0);
+        let revocable = delegate_until(delegation.max_time_ms);
+        let owner = CheckInKey { signing_key: derive_key(1), delegation: None };
+        for (key, extension_ms, is_current) in [
+            (&owner, lead_ms, true),
+            (&owner, MAX_LEAD_MS + MAX_EXTENSION_MS + 1, false),
+            (&delegate_until(time_ms + lead_ms / 2), lead_ms, true),
+            (&revocable, MAX_EXTENSION_MS, true),
+            (&revocable, MAX_EXTENSION_MS + 1, false),
+        ] {
+            let check_in = key.sign_check_in(time_ms + extension_ms);
+            assert_eq!(check_in.is_current(extension_ms, time_ms), is_current);
+        }
+        assert!(!owner.sign_check_in(time_ms + lead_ms).is_current(0, time_ms));
     }
 
     #[test]

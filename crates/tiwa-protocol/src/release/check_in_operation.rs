@@ -79,6 +79,16 @@ impl CheckInOperation {
         }
     }
 
+    /// Dates the check-in `lead_ms` ahead, which postpones the deadline by that much more. It must
+    /// precede the first request. Members refuse more than [`super::MAX_LEAD_MS`].
+    pub fn with_lead(mut self, lead_ms: u64, now: MonotonicTime) -> Self {
+        if lead_ms > 0 {
+            self.extension_ms = self.extension_ms.saturating_add(lead_ms);
+            self.restart_attempt(now);
+        }
+        self
+    }
+
     fn restart_attempt(&mut self, now: MonotonicTime) {
         let time_ms = self.clock.get_time_ms(now).saturating_add(self.extension_ms);
         self.attempt.check_in = self.key.sign_check_in(time_ms);

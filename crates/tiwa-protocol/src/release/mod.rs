@@ -27,7 +27,9 @@ mod time_tally;
 
 pub(crate) use certificate::CertifiedVersion;
 pub use certificate::{Ballot, Certificate};
-pub use check_in::{CheckIn, CheckInKey, Delegation, draw_extension_ms};
+pub use check_in::{
+    CheckIn, CheckInKey, Delegation, MAX_LEAD_MS, REVOCATION_OFFSET_MS, draw_extension_ms,
+};
 pub use check_in_operation::{CheckInOperation, SavedCheckIn};
 pub use evidence::Evidence;
 pub(crate) use evidence::{

@@ -13,7 +13,7 @@ use tiwa_crypto::{
 };
 use zeroize::Zeroizing;
 
-use super::check_in::compute_max_extension_ms;
+use super::{REVOCATION_OFFSET_MS, check_in::compute_max_extension_ms};
 
 const ENVELOPE_DOMAIN: &str = "tiwa/1/sealed-envelope";
 const NOTE_DOMAIN: &str = "tiwa/1/sealed-note";
@@ -25,8 +25,14 @@ const _: () = assert!(SEALED_ENVELOPE_BYTES + SEALED_NOTE_BYTES <= MAX_ATTACHMEN
 const PACKED_TAG: u64 = 1 << (INTERVAL_BITS + OFFSET_BITS);
 const INTERVAL_BITS: u32 = 40;
 const OFFSET_BITS: u32 = 22;
-/// 70 minutes, or the extensions of 6 releases that were lengthened and shortened in that time.
+/// 70 minutes. A larger offset is a multiple of [`WIDE_UNIT_MS`].
 const MAX_OFFSET_MS: u64 = (1 << OFFSET_BITS) - 1;
+const WIDE_UNIT_MS: u64 = 1 << OFFSET_BITS;
+/// With this tag instead, the offset is a number of [`WIDE_UNIT_MS`]. Its upper 16 bits are above the
+/// [`DEADLINE_BITS`] of [`EncodedPolicy::first_deadline_ms`].
+const WIDE_TAG: u64 = PACKED_TAG << 1;
+const DEADLINE_BITS: u32 = 48;
+const MAX_WIDE_OFFSET_MS: u64 = (1 << (2 * OFFSET_BITS + u64::BITS - DEADLINE_BITS)) - WIDE_UNIT_MS;
 
 /// The part of a release that is in the version's signed header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +43,7 @@ pub struct Policy {
     /// The time from a check-in to the next deadline.
     pub interval_ms: u64,
     /// How far this policy's check-ins are dated ahead, so that they exceed one of an earlier policy.
-    /// It is 0 unless [`Self::supersede_check_in`] sets it.
+    /// It is 0 unless [`Self::supersede_check_in`] or [`Self::apply_revocations`] sets it.
     pub check_in_offset_ms: u64,
     /// Verifies recipients' requests once the release has fired.
     pub collection_key: VerifyingKey,
@@ -79,9 +85,18 @@ impl From<EncodedPolicy> for Policy {
     fn from(encoded: EncodedPolicy) -> Self {
         let EncodedPolicy { first_deadline_ms, interval_ms, collection_key, envelope_hash } =
             encoded;
-        let (interval_ms, check_in_offset_ms) = match (interval_ms ^ PACKED_TAG) >> INTERVAL_BITS {
-            offset_ms @ 1..=MAX_OFFSET_MS => (interval_ms % (1 << INTERVAL_BITS), offset_ms),
-            _ => (interval_ms, 0),
+        let (tag, packed_interval_ms) =
+            (interval_ms & (PACKED_TAG | WIDE_TAG), interval_ms % (1 << INTERVAL_BITS));
+        let offset_bits = (interval_ms >> INTERVAL_BITS) & MAX_OFFSET_MS;
+        let unit_count = ((first_deadline_ms >> DEADLINE_BITS) << OFFSET_BITS) | offset_bits;
+        let (first_deadline_ms, interval_ms, check_in_offset_ms) = match tag {
+            PACKED_TAG if offset_bits > 0 => (first_deadline_ms, packed_interval_ms, offset_bits),
+            WIDE_TAG if unit_count > 0 => (
+                first_deadline_ms % (1 << DEADLINE_BITS),
+                packed_interval_ms,
+                unit_count * WIDE_UNIT_MS,
+            ),
+            _ => (first_deadline_ms, interval_ms, 0),
         };
         Self { first_deadline_ms, interval_ms, check_in_offset_ms, collection_key, envelope_hash }
     }
@@ -89,11 +104,17 @@ impl From<EncodedPolicy> for Policy {
 
 impl From<Policy> for EncodedPolicy {
     fn from(policy: Policy) -> Self {
-        let Policy { first_deadline_ms, collection_key, envelope_hash, .. } = policy;
-        let interval_ms = match policy.check_in_offset_ms {
-            0 => policy.interval_ms,
-            offset_ms => PACKED_TAG | (offset_ms << INTERVAL_BITS) | policy.interval_ms,
+        let Policy { mut first_deadline_ms, collection_key, envelope_hash, .. } = policy;
+        let (tag, offset_bits) = match policy.check_in_offset_ms {
+            0 => (0, 0),
+            offset_ms @ 1..=MAX_OFFSET_MS => (PACKED_TAG, offset_ms),
+            offset_ms => {
+                let unit_count = offset_ms / WIDE_UNIT_MS;
+                first_deadline_ms |= (unit_count >> OFFSET_BITS) << DEADLINE_BITS;
+                (WIDE_TAG, unit_count & MAX_OFFSET_MS)
+            }
         };
+        let interval_ms = tag | (offset_bits << INTERVAL_BITS) | policy.interval_ms;
         Self { first_deadline_ms, interval_ms, collection_key, envelope_hash }
     }
 }
@@ -110,10 +131,29 @@ impl Policy {
     pub fn supersede_check_in(&mut self, check_in_ms: Option<u64>, requested_deadline_ms: u64) {
         let deadline_ms = self.compute_deadline_ms(check_in_ms);
         let extension_ms = deadline_ms.saturating_sub(requested_deadline_ms);
-        if extension_ms > compute_max_extension_ms(self.interval_ms)
-            && self.interval_ms < 1 << INTERVAL_BITS
-        {
-            self.check_in_offset_ms = (deadline_ms - self.first_deadline_ms).min(MAX_OFFSET_MS);
+        if extension_ms > compute_max_extension_ms(self.interval_ms) {
+            let excess_ms = deadline_ms - self.first_deadline_ms;
+            self.raise_offset(self.check_in_offset_ms.saturating_add(excess_ms));
+        }
+    }
+
+    /// Raises the offset of a new policy so that no [`super::Delegation::sign_revocable`] with a lower
+    /// count postpones it. No earlier check-in then does, so the first deadline must cover those.
+    pub fn apply_revocations(&mut self, revocation_count: u16) {
+        self.raise_offset(u64::from(revocation_count) * REVOCATION_OFFSET_MS);
+    }
+
+    /// Returns the highest count of [`Self::apply_revocations`] that changes nothing.
+    pub fn count_revocations(&self) -> u16 {
+        (self.check_in_offset_ms / REVOCATION_OFFSET_MS).try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Rounds `offset_ms` up to a value that has an encoding.
+    fn raise_offset(&mut self, offset_ms: u64) {
+        if self.interval_ms < 1 << INTERVAL_BITS && self.first_deadline_ms < 1 << DEADLINE_BITS {
+            let unit_ms = if offset_ms > MAX_OFFSET_MS { WIDE_UNIT_MS } else { 1 };
+            let offset_ms = offset_ms.min(MAX_WIDE_OFFSET_MS).next_multiple_of(unit_ms);
+            self.check_in_offset_ms = self.check_in_offset_ms.max(offset_ms);
         }
     }
 }
@@ -218,11 +258,45 @@ mod tests {
             (0x4000_0000_0000_0005, (0x4000_0000_0000_0005, 0)),
             (0x4000_0700_0000_0005, (5, 7)),
             (0x7fff_ffff_ffff_ffff, (0xff_ffff_ffff, MAX_OFFSET_MS)),
+            (0x8000_0000_0000_0005, (0x8000_0000_0000_0005, 0)),
+            (0x8000_0700_0000_0005, (5, 7 * WIDE_UNIT_MS)),
         ] {
             let bytes = encode(&(3_u64, encoded_interval, key, Digest::default()));
             let policy: Policy = decode(&bytes).unwrap();
             assert_eq!((policy.interval_ms, policy.check_in_offset_ms), expected);
             assert_eq!(encode(&policy), bytes);
+        }
+    }
+
+    fn build_policy(first_deadline_ms: u64) -> Policy {
+        let key = SigningKey::from_secret(&Secret::from_bytes([1; 32])).verifying_key();
+        decode(&encode(&(first_deadline_ms, 60_000_u64, key, Digest::default()))).unwrap()
+    }
+
+    #[test]
+    fn revocation_voids_every_time_of_an_earlier_key_and_no_later_check_in() {
+        let time_ms = 1_800_000_000_000;
+        for revocation_count in [1, 4, 5, u16::MAX] {
+            let mut policy = build_policy(time_ms);
+            policy.apply_revocations(revocation_count);
+            assert_eq!(decode::<Policy>(&encode(&policy)).unwrap(), policy);
+            assert_eq!(policy.count_revocations(), revocation_count);
+            let offset_ms = u64::from(revocation_count) * REVOCATION_OFFSET_MS;
+            assert_eq!(policy.compute_deadline_ms(Some(offset_ms - 1)), time_ms);
+            assert_eq!(policy.compute_deadline_ms(Some(offset_ms + time_ms)), time_ms + 60_000);
+        }
+    }
+
+    #[test]
+    fn new_policy_supersedes_a_check_in_with_any_lead() {
+        for (revocation_count, lead_ms) in [(0, 5000), (0, 1 << 38), (3, 5000), (3, 1 << 38)] {
+            let mut policy = build_policy(100_000);
+            policy.apply_revocations(revocation_count);
+            let check_in_ms = Some(policy.check_in_offset_ms + 40_000 + lead_ms);
+            policy.supersede_check_in(check_in_ms, 100_000);
+            let policy: Policy = decode(&encode(&policy)).unwrap();
+            assert_eq!(policy.compute_deadline_ms(check_in_ms), 100_000);
+            assert_eq!(policy.count_revocations(), revocation_count);
         }
     }
 }

@@ -5,26 +5,36 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use tiwa_client::{
     Vault,
-    vault::{CheckInOptions, CheckInProgress, ReleaseState},
+    vault::{CheckInOptions, CheckInProgress, ReleaseReport, ReleaseState},
 };
 
 use super::{
-    deadline::{format_duration, parse_duration},
+    check_in_key::check_in_with_key,
+    deadline::{format_duration, format_time, parse_duration, parse_time},
     failure::UsageError,
     init::read_network,
-    input::read_recovery_phrase,
+    input::{ask_confirmation, read_recovery_phrase},
     output::{Report, print_progress},
     release::{describe_release, report_releases},
     session::{Session, get_state_directory},
 };
 
+pub const FAILURE: &str = "the check-in is NOT saved";
+
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("stateless"))]
 pub struct CheckInArguments {
     /// Write nothing to disk; without a state, read the recovery phrase from standard input
-    #[arg(long)]
+    #[arg(long, group = "stateless")]
     ephemeral: bool,
-    /// The network file, for use with the recovery phrase [default: network.toml]
-    #[arg(long, value_name = "FILE", requires = "ephemeral")]
+    /// Check in for the owner of a check-in key, which is read from standard input; writes nothing to disk
+    #[arg(long, group = "stateless", conflicts_with_all = ["spread", "until"])]
+    key: bool,
+    /// Postpone every release to this time, such as "2031-03-14 18:00", once; its interval then applies again
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
+    /// The network file, for use with the recovery phrase or a check-in key [default: network.toml]
+    #[arg(long, value_name = "FILE", requires = "stateless")]
     network: Option<PathBuf>,
     /// Keep running for up to this long, such as 1h, so that peers need more check-ins to relate your records
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "network")]
@@ -35,8 +45,17 @@ pub struct CheckInArguments {
 }
 
 pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Result<Report> {
-    const FAILURE: &str = "the check-in is NOT saved";
-    let is_json = session.is_json;
+    let (is_json, defaults) = (session.is_json, CheckInOptions::default());
+    let options = CheckInOptions {
+        spread: arguments.spread.unwrap_or(defaults.spread),
+        retry_timeout: arguments.retry_for.unwrap_or(defaults.retry_timeout),
+        until_ms: arguments.until,
+    };
+    let on_progress = |progress| print_check_in_progress(progress, options, is_json);
+    if arguments.key {
+        return check_in_with_key(arguments.network, options, on_progress, session).await;
+    }
+    let is_confirmed = session.is_confirmed;
     let vault = if arguments.ephemeral {
         open_ephemeral_vault(arguments.network, session)
     } else {
@@ -48,22 +67,27 @@ pub async fn check_in(arguments: CheckInArguments, session: &mut Session) -> Res
             "Keep this command running and the device awake; the check-in is NOT saved until it says so.",
         );
     }
-    let defaults = CheckInOptions::default();
-    let options = CheckInOptions {
-        spread: arguments.spread.unwrap_or(defaults.spread),
-        retry_timeout: arguments.retry_for.unwrap_or(defaults.retry_timeout),
-    };
-    let on_progress = |progress| print_check_in_progress(progress, options, is_json);
+    if let Some(until_ms) = options.until_ms.filter(|_| !is_confirmed) {
+        ask_confirmation(&format!(
+            "No release will fire before {}, even if you are arrested meanwhile, except at a final \
+             deadline.\nNo check-in brings that time forward. Postpone them?",
+            format_time(until_ms)
+        ))?;
+    }
     let report =
         vault.check_in_without_acknowledging(options, on_progress).await.context(FAILURE)?;
-    // The saved releases are already printed.
-    let unsaved = report.releases.iter().filter(|release| {
-        !matches!(release.state, Ok(ReleaseState::Pending { .. } | ReleaseState::Postponed))
-    });
-    let text = unsaved.map(|release| describe_release(release, true).0).collect();
+    let text = describe_unsaved_releases(&report);
     let mut outcome = report_releases(report, vault.clone(), true, session);
     outcome.report.text = text;
     outcome.into_result(session)
+}
+
+/// The saved releases are printed as they are saved.
+pub fn describe_unsaved_releases(report: &ReleaseReport) -> String {
+    let unsaved = report.releases.iter().filter(|release| {
+        !matches!(release.state, Ok(ReleaseState::Pending { .. } | ReleaseState::Postponed))
+    });
+    unsaved.map(|release| describe_release(release, true).0).collect()
 }
 
 fn print_check_in_progress(progress: CheckInProgress, options: CheckInOptions, is_json: bool) {

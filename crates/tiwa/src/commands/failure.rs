@@ -91,6 +91,9 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
             "wrong_code",
             "check each word; `tiwa release list` shows the locked releases",
         ),
+        Some(VaultError::UnknownCheckInKey | VaultError::RevokedCheckInKey) => {
+            (EXIT_ERROR, "wrong_key", "the owner gets the current key with `tiwa release key`")
+        }
         Some(error) if is_release_suspended(error) => (
             EXIT_RETRYABLE,
             "lost",
@@ -179,7 +182,8 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::Fired) => (
             EXIT_FIRED,
             "fired",
-            "assume that the recipients have the content; `tiwa release list` shows who they are",
+            "assume that the recipients have the content; `tiwa release list` shows who they are, and \
+             `tiwa put --overwrite FILE` continues the name without a release",
         ),
         Some(
             VaultError::DeadlinePassed

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use tiwa_client::{
     Secret,
     vault::{
-        RECOVERY_WORD_COUNT, RELEASE_CODE_WORD_COUNT, ReleaseCode, parse_recovery_phrase,
-        split_recovery_words,
+        CHECK_IN_KEY_WORD_COUNT, CheckInWords, RECOVERY_WORD_COUNT, RELEASE_CODE_WORD_COUNT,
+        ReleaseCode, parse_recovery_phrase, split_recovery_words,
     },
 };
 use zeroize::Zeroizing;
@@ -80,6 +80,11 @@ pub fn read_recovery_phrase() -> Result<Secret> {
 /// Reads a release code from standard input.
 pub fn read_release_code() -> Result<ReleaseCode> {
     Ok(ReleaseCode::parse(&read_words("release code", RELEASE_CODE_WORD_COUNT)?)?)
+}
+
+/// Reads a check-in key from standard input.
+pub fn read_check_in_key() -> Result<CheckInWords> {
+    Ok(CheckInWords::parse(&read_words("check-in key", CHECK_IN_KEY_WORD_COUNT)?)?)
 }
 
 /// On a terminal it stops at the line with the last word, or at an empty line.

@@ -1,6 +1,7 @@
 //! The subcommands, and the input and output that they share.
 
 pub mod check_in;
+pub mod check_in_key;
 pub mod cluster;
 mod collection_queue;
 pub mod consent;

@@ -116,6 +116,7 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
         };
         report.json["faults"] = faults.iter().map(describe_fault).collect();
     }
+    warn_of_firings(session, &mut report);
     warn_of_deadlines(session, &mut report);
     match report.write_output(session.is_json) {
         Ok(true) => session.on_printed.iter().for_each(|on_printed| on_printed()),
@@ -123,6 +124,19 @@ pub fn print_outcome(result: Result<Report>, session: &Session) -> ExitCode {
         Err(error) => return report_error(&error).1,
     }
     exit_code
+}
+
+fn warn_of_firings(session: &Session, report: &mut Report) {
+    let names = session.take_continued_names();
+    for name in &names {
+        print_progress(&format!(
+            "warning: the release of {name:?} has FIRED; its recipients keep the earlier content, \
+             and get no later version"
+        ));
+    }
+    if !names.is_empty() && report.json.is_object() {
+        report.json["fired_names"] = json!(names);
+    }
 }
 
 fn warn_of_deadlines(session: &Session, report: &mut Report) {

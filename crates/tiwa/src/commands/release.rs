@@ -8,6 +8,7 @@ use tiwa_client::{
 };
 
 use super::{
+    check_in_key::{print_key, revoke_key},
     contacts::resolve_recipients,
     deadline::{format_duration, format_time, format_utc},
     failure::UsageError,
@@ -38,6 +39,12 @@ pub enum ReleaseCommand {
     },
     /// Move the final deadline of a locked release later, with its release code
     Extend(ExtendArguments),
+    /// Print a key with which someone else can check in for you, and do nothing else
+    Key {
+        /// Revoke the key; the next one has other words
+        #[arg(long)]
+        revoke: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -64,6 +71,8 @@ pub async fn run_command(command: ReleaseCommand, session: &mut Session) -> Resu
                 .into_result(session)
         }
         ReleaseCommand::Extend(arguments) => extend_release(arguments, session).await,
+        ReleaseCommand::Key { revoke: false } => print_key(session).await,
+        ReleaseCommand::Key { revoke: true } => revoke_key(session).await,
         ReleaseCommand::Cancel { name, code } => {
             let vault = session.open_vault()?;
             let had_release = match code {
@@ -133,6 +142,11 @@ pub fn report_releases(
     }
     if let Some(error) = report.index_error.as_ref().filter(|_| report.is_complete()) {
         warn_of_outdated_index(error);
+    }
+    if let Some(error) = &report.key_error {
+        print_progress(&format!(
+            "warning: the check-in key or its revocation is not up to date; the next check-in tries again: {error}"
+        ));
     }
     let changes = list_external_changes(&vault, &report);
     for ExternalChange { name, is_cancelled } in &changes {

@@ -108,6 +108,11 @@ impl Session {
         vault.and_then(|vault| vault.list_approaching_deadlines().ok()).unwrap_or_default()
     }
 
+    /// Lists the names that the command has overwritten after their release had fired.
+    pub fn take_continued_names(&self) -> Vec<String> {
+        self.vault.as_ref().map(Vault::take_continued_names).unwrap_or_default()
+    }
+
     /// Returns `None` if the command used no vault.
     pub fn take_faults(&self) -> Option<Vec<MemberFault>> {
         self.vault.as_ref().map(Vault::take_faults)

@@ -14,6 +14,7 @@ macro_rules! embed_files {
 /// The name and the content of each file.
 const ASSETS: &[(&str, &str)] = embed_files![
     "api.js",
+    "check-in-key.js",
     "check-in.js",
     "clock.js",
     "consent.js",

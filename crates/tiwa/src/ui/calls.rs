@@ -9,7 +9,7 @@ use tiwa_client::{
 };
 
 use super::{
-    check_in::{dismiss_outcome, run_check_in},
+    check_in::{dismiss_outcome, run_check_in, run_key_check_in},
     consent::{ReleaseWarning, attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
@@ -19,6 +19,7 @@ use super::{
     unlocked::UnlockedVault,
 };
 use crate::commands::{
+    check_in_key::verify_revocation,
     contacts::{Contact, resolve_recipients},
     deadline::parse_time,
     failure::UsageError,
@@ -47,7 +48,10 @@ pub enum VaultCall {
     ListIndexedNames,
     RefreshRecord { name: String },
     ReviewRelease { name: String },
-    CheckIn,
+    CheckIn { until: Option<String> },
+    IssueCheckInKey,
+    RevokeCheckInKey,
+    CheckInWithKey { key: SecretText },
     DismissCheckIn,
     DismissChange { name: String },
     AcknowledgeFiring { name: String },
@@ -154,7 +158,15 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
             remove_change(unlocked, &name);
             return Ok(publish_report(unlocked, report, false));
         }
-        VaultCall::CheckIn => return run_check_in(unlocked).await,
+        VaultCall::CheckIn { until } => return run_check_in(unlocked, until.as_deref()).await,
+        VaultCall::IssueCheckInKey => {
+            return Ok(json!(*Box::pin(vault.issue_check_in_key()).await?.format_words()));
+        }
+        VaultCall::RevokeCheckInKey => {
+            let revocation = Box::pin(vault.revoke_check_in_key()).await;
+            return Ok(json!(verify_revocation(revocation)?.0));
+        }
+        VaultCall::CheckInWithKey { key } => return run_key_check_in(vault, &key.0).await,
         VaultCall::DismissCheckIn => dismiss_outcome(unlocked),
         VaultCall::DismissChange { name } => dismiss_change(unlocked, &name),
         VaultCall::AcknowledgeFiring { name } => vault.acknowledge_firing(&name)?,

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tiwa_client::{
     Secret, Vault, parse_proxy,
-    vault::{SignedGenesis, parse_recovery_phrase},
+    vault::{CheckInWords, SignedGenesis, parse_recovery_phrase},
 };
 use tokio::{
     sync::{Mutex, Notify, watch},
@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use super::{
+    check_in::run_key_check_in,
     presence::PagePresence,
     unlocked::{LockedError, UnlockedVault},
 };
@@ -45,6 +46,13 @@ pub struct SetupRequest {
     passphrase: SecretText,
     recovery_phrase: Option<SecretText>,
     invitation: Option<SecretText>,
+    proxy: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub struct GuestRequest {
+    network_toml: String,
+    key: SecretText,
     proxy: Option<String>,
 }
 
@@ -90,6 +98,16 @@ impl Device {
 
     pub async fn get_unlocked(&self) -> Result<Arc<UnlockedVault>, LockedError> {
         self.unlocked.lock().await.clone().ok_or(LockedError)
+    }
+
+    /// Checks in with a key on a device without a state, and stores nothing.
+    pub async fn check_in_as_guest(&self, request: GuestRequest) -> Result<Value> {
+        let GuestRequest { network_toml, key, proxy } = request;
+        ensure!(!Vault::exists(&self.state_directory), "unlock Tiwa, so that its proxy applies");
+        let proxy = self.parse_new_proxy(proxy.as_deref())?.or(self.proxy_argument).flatten();
+        let seed = CheckInWords::parse(&key.0)?.derive_guest_seed();
+        let vault = Vault::create_ephemeral(&SignedGenesis::from_toml(&network_toml)?, seed)?;
+        run_key_check_in(&vault.with_proxy(proxy), &key.0).await
     }
 
     pub async fn lock_vault(&self) {

@@ -50,6 +50,7 @@ pub fn build_router(device: Arc<Device>, policy: Arc<AccessPolicy>) -> Router {
         .route("/api/status", post(stream_status))
         .route("/api/device", post(handle_device_call))
         .route("/api/vault", post(handle_vault_call))
+        .route("/api/guest", post(handle_guest_call))
         .route("/api/upload", post(handle_upload))
         .route("/api/download", post(handle_download))
         .fallback(get(serve_asset))
@@ -102,6 +103,11 @@ async fn handle_vault_call(State(device): State<Arc<Device>>, body: Body) -> Api
         unlocked.run_until_locked(run_call(&unlocked, call)).await
     };
     Ok(Json(tokio::spawn(task).await??))
+}
+
+async fn handle_guest_call(State(device): State<Arc<Device>>, body: Body) -> ApiResult {
+    let (request, _page) = (read_json(body).await?, device.pages.register_call());
+    Ok(Json(Box::pin(device.check_in_as_guest(request)).await?))
 }
 
 async fn handle_upload(State(device): State<Arc<Device>>, body: Body) -> ApiResult {

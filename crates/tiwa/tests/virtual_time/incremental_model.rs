@@ -246,8 +246,9 @@ async fn run_model(cluster: &mut Cluster, seed: u64) {
         set_release(&vault, NAME, Duration::from_secs(10)).await;
         sleep_s(30).await;
         fs::remove_dir_all(directory.join("notes")).unwrap();
-        assert!(matches!(save_copy(&vault, &directory).await, Err(VaultError::Fired)));
         assert!(matches!(vault.remove(NAME).await, Err(VaultError::Fired)));
+        save_copy(&vault, &directory).await.unwrap();
+        vault.remove(NAME).await.unwrap();
         vault.delete_unused_chunks(&|_| {}).await.unwrap();
         let (envelope, inbox) =
             (&vault.scan_inbox(&[]).await.unwrap().envelopes[0], tempfile::tempdir().unwrap());

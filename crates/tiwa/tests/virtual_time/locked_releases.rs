@@ -20,7 +20,7 @@ use crate::{
 const INTERVAL_S: u64 = 60;
 
 /// Locks `name` with a final deadline `final_delay_s` after the first.
-async fn lock_release(
+pub async fn lock_release(
     owner: &Vault,
     name: &str,
     recipient: &Vault,

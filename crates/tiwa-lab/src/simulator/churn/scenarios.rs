@@ -138,6 +138,8 @@ pub enum ChurnScenario {
     ReleaseLiars,
     /// The same with delegated check-ins, which then also race their final deadline.
     LockedReleases,
+    /// With the same liars, postponements and check-in keys race deadlines before and after a revocation.
+    RevokedKeys,
     /// Four liars try to fire releases with the 2 members that missed a saved check-in or write.
     HiddenUpdates,
     /// Four liars keep certificates, and show them after a handoff and saved updates.
@@ -234,6 +236,7 @@ impl ChurnScenario {
             Self::ReleaseRaces => release_scripts::race_deadlines,
             Self::ReleaseLiars => release_scripts::race_deadlines_with_liars,
             Self::LockedReleases => release_scripts::race_final_deadlines,
+            Self::RevokedKeys => release_scripts::race_revocations,
             Self::HiddenUpdates => release_scripts::split_committee,
             Self::WithheldCertificates => release_scripts::withhold_certificates,
             Self::RolledBackVoters => release_scripts::roll_back_voters,

@@ -146,6 +146,14 @@ export async function callDevice(method, parameters) {
   await sendRequest("device", { method, ...parameters }, LOCAL_POOL);
 }
 
+/**
+ * Checks in with a key, on a device that is not set up.
+ * @param {object} parameters
+ */
+export async function checkInAsGuest(parameters) {
+  return (await sendRequest("guest", parameters, LOCAL_POOL)).json();
+}
+
 /** Tells the server that the end of the status stream is no suspension of the device. */
 export function announceClosing() {
   sendRequest("device", { method: "close_page" }, { ...LOCAL_POOL, keepalive: true }).catch(

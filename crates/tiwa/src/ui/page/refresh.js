@@ -98,11 +98,14 @@ async function showCachedReleases(name) {
   releases.updateFields({ items: mergeReport(report, requestTimeMs, name), failure });
 }
 
-/** @param {"list_releases" | "check_in"} method */
-export async function refreshReleases(method = "list_releases") {
+/**
+ * @param {"list_releases" | "check_in"} method
+ * @param {{until: string}} [parameters]
+ */
+export async function refreshReleases(method = "list_releases", parameters) {
   const [requestId, requestTimeMs] = [++latestRequestIds.releases, readClockMs()];
   releases.updateFields({ isLoading: true });
-  const report = await requestReport(method);
+  const report = await requestReport(method, parameters);
   if (requestId !== latestRequestIds.releases) {
     // The later listing may have been read before this check-in was saved.
     if (method === "check_in") refreshReleases();

@@ -1,6 +1,7 @@
 // The list of releases, with countdowns.
 
 import { callVault } from "./api.js";
+import { createAbsenceCard } from "./check-in-key.js";
 import { runWithConsent } from "./consent.js";
 import { createButton, showDialog } from "./controls.js";
 import { getRemainingMs, isListCurrent, isReleaseCurrent } from "./deadline-summary.js";
@@ -130,5 +131,5 @@ export function createReleasesView() {
     createButton("Refresh", () => refreshReleases()),
     createButton("New release", () => editRelease(), "primary"),
   );
-  return [header, content];
+  return [header, content, createAbsenceCard()];
 }

@@ -1,6 +1,7 @@
 // The screens without an unlocked vault: set-up, recovery, unlock and stopped.
 
 import { callDevice } from "./api.js";
+import { createGuestButton } from "./check-in-key.js";
 import { createChoice, createField, createForm, readTextFile } from "./controls.js";
 import { createElement, createHeader, createHint, createLogo } from "./dom.js";
 import { createWipeButton } from "./settings.js";
@@ -80,7 +81,7 @@ export function createSetupScreen() {
     },
   });
   const description = "Keep records safe, and receive the records that others release to you.";
-  return createScreen("Welcome", description, form);
+  return createScreen("Welcome", description, form, createGuestButton());
 }
 
 export function createUnlockScreen() {

@@ -28,7 +28,10 @@ function findRecord(name) {
 
 /** @param {string[]} names */
 function showOverwriteDialog(names) {
-  const releasedNames = names.filter((name) => findRecord(name)?.has_release);
+  const releasedNames = names.filter((name) => {
+    const record = findRecord(name);
+    return record?.has_release && !record.is_fired;
+  });
   const warning = `Recipients would get the new content of ${formatNames(releasedNames)}.`;
   return showDialog({
     title: names.length > 1 ? `Replace ${names.length} records?` : "Replace this record?",
@@ -47,8 +50,6 @@ function showOverwriteDialog(names) {
  * @param {string} name
  */
 function confirmOverwrite(name) {
-  // The server refuses to replace such a record, and says why.
-  if (findRecord(name)?.is_fired) return true;
   if (!overwriteQuestion) {
     /** @type {string[]} */
     const names = [];

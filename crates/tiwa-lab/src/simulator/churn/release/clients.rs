@@ -10,7 +10,7 @@ use tiwa_crypto::{
 use tiwa_protocol::{
     placement::{Configuration, get_shard},
     register::{Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue, WriteOperation},
-    release::{CheckInKey, CheckInOperation, Delegation, ReleaseDraft},
+    release::{CheckInKey, CheckInOperation, Delegation, REVOCATION_OFFSET_MS, ReleaseDraft},
     time::{MonotonicTime, NetworkClock},
 };
 
@@ -27,6 +27,12 @@ pub(super) const INTERVAL_MS: u64 = 60_000;
 pub(super) enum Update {
     /// The owner's clock is wrong by this many milliseconds.
     CheckIn(i64),
+    /// A check-in that is dated ahead by this many milliseconds.
+    Postpone(u64),
+    /// A check-in with a revocable key that follows this many revocations.
+    KeyCheckIn(u16),
+    /// Like `Set`, with the offset of one revocation.
+    Revoke(u64),
     Overwrite,
     Delete,
     /// Writes a release to a new recipient, with this deadline.
@@ -49,6 +55,7 @@ impl Cluster {
                 grants,
                 envelope_hashes,
                 deadline_ms: None,
+                check_in_offset_ms: 0,
                 is_received: false,
             };
             self.releases.records.insert(record_id, record);
@@ -76,7 +83,18 @@ impl Cluster {
             Plaintext { name: String::new(), content: self.rng.random::<[u8; 16]>().into() };
         let content = match update {
             Update::CheckIn(clock_error_ms) => {
-                return self.start_check_in(record_id, clock_error_ms);
+                let max_time_ms = self.releases.max_check_in_ms;
+                return self.start_check_in(record_id, (clock_error_ms, 0), max_time_ms);
+            }
+            Update::Postpone(lead_ms) => return self.start_check_in(record_id, (0, lead_ms), None),
+            Update::KeyCheckIn(revocation_count) => {
+                let max_time_ms = (u64::from(revocation_count) + 1) * REVOCATION_OFFSET_MS - 1;
+                return self.start_check_in(record_id, (0, 0), Some(max_time_ms));
+            }
+            Update::Revoke(deadline_ms) => {
+                let mut draft = self.create_draft(record_id, deadline_ms);
+                draft.policy.apply_revocations(1);
+                Some((plaintext, Some(draft)))
             }
             Update::Overwrite => Some((plaintext, None)),
             Update::Delete => None,
@@ -106,10 +124,12 @@ impl Cluster {
                     WriteResult::from_proof(saved.proof, configuration, first_configuration_number)
                 },
             );
-            let deadline_ms = &mut cluster.get_record(record_id).deadline_ms;
+            let ReleaseRecord { deadline_ms, check_in_offset_ms, .. } =
+                cluster.get_record(record_id);
             match outcome {
                 WriteResult::Saved { .. } => {
-                    *deadline_ms = policy.map(|policy| policy.first_deadline_ms)
+                    *deadline_ms = policy.map(|policy| policy.first_deadline_ms);
+                    *check_in_offset_ms = policy.map_or(0, |policy| policy.check_in_offset_ms);
                 }
                 WriteResult::Unknown { .. } => *deadline_ms = None,
                 _ => {}
@@ -154,11 +174,17 @@ impl Cluster {
         (draft, grant)
     }
 
-    fn start_check_in(&mut self, record_id: RecordId, clock_error_ms: i64) {
+    /// With `max_time_ms`, a delegate signs.
+    fn start_check_in(
+        &mut self,
+        record_id: RecordId,
+        (clock_error_ms, lead_ms): (i64, u64),
+        max_time_ms: Option<u64>,
+    ) {
         let (keys, configuration, now) = self.open_record(record_id);
         let clock =
             NetworkClock::new(self.get_true_time_ms().saturating_add_signed(clock_error_ms), now);
-        let key = match self.releases.max_check_in_ms {
+        let key = match max_time_ms {
             None => keys.into(),
             Some(max_time_ms) => {
                 let delegation =
@@ -167,13 +193,15 @@ impl Cluster {
             }
         };
         let operation =
-            CheckInOperation::new(key, configuration, INTERVAL_MS, clock, now, &mut self.rng);
+            CheckInOperation::new(key, configuration, INTERVAL_MS, clock, now, &mut self.rng)
+                .with_lead(lead_ms, now);
         self.start_release_operation(record_id, operation, move |cluster, completion| {
             let Completion { result, configuration, started_at } = completion;
-            if let (Ok(saved), Some(deadline_ms)) =
-                (&result, &mut cluster.get_record(record_id).deadline_ms)
-            {
-                *deadline_ms = (saved.check_in.time_ms + INTERVAL_MS).max(*deadline_ms);
+            let record = cluster.get_record(record_id);
+            if let (Ok(saved), Some(deadline_ms)) = (&result, &mut record.deadline_ms) {
+                let postponed_ms = saved.check_in.time_ms + INTERVAL_MS;
+                *deadline_ms =
+                    postponed_ms.saturating_sub(record.check_in_offset_ms).max(*deadline_ms);
             }
             let event = ReleaseEvent::from_check_in(result.ok().zip(Some(configuration)));
             cluster.log_event(record_id, started_at, event);

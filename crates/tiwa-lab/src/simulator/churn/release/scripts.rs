@@ -61,6 +61,42 @@ pub fn race_final_deadlines(cluster: &mut Cluster) {
     }
 }
 
+/// Postponements and keys race the first deadline. Every key is then revoked, and races the next one.
+pub fn race_revocations(cluster: &mut Cluster) {
+    const REVOKED_DEADLINE_MS: u64 = DEADLINE_MS + 3 * INTERVAL_MS;
+    let updates = [Update::Postpone(INTERVAL_MS), Update::KeyCheckIn(0), Update::KeyCheckIn(1)];
+    cluster.add_releases(3 * updates.len(), DEADLINE_MS);
+    let (members, probability) = (cluster.shuffle_members(), cluster.rng.random_range(0.5..=1.0));
+    start_lying(cluster, &members[..4], Strategy::VoteForAll(probability));
+    let records = Vec::from_iter(cluster.list_release_records().into_iter().zip(updates.repeat(3)));
+    let race_deadline = |cluster: &mut Cluster, deadline_ms: u64| {
+        // The first third of the updates are in time.
+        for (group, lead_ms) in records.chunks(updates.len()).zip([3000..4000, 200..500, 0..200]) {
+            let time_ms = deadline_ms - cluster.rng.random_range(lead_ms);
+            cluster.run_until_time(time_ms);
+            group.iter().for_each(|&(record_id, update)| cluster.start_update(record_id, update));
+        }
+        cluster.finish_release_operations();
+    };
+    race_deadline(cluster, DEADLINE_MS);
+    for &(record_id, _) in &records {
+        cluster.start_update(record_id, Update::Revoke(REVOKED_DEADLINE_MS));
+    }
+    cluster.finish_release_operations();
+    run_handoff(cluster, members[0]);
+    race_deadline(cluster, REVOKED_DEADLINE_MS);
+    run_handoff(cluster, members[1]);
+    cluster.run_until_time(REVOKED_DEADLINE_MS + INTERVAL_MS / 2);
+    collect_all(cluster);
+    let deadlines = [0, 1, 2].map(|index| cluster.get_record(records[index].0).deadline_ms);
+    cluster.check_expectation(
+        deadlines[0] > deadlines[2]
+            && deadlines[2] > deadlines[1]
+            && deadlines[1] == Some(REVOKED_DEADLINE_MS),
+        "a postponement and the next key move the deadline, and the revoked key does not",
+    );
+}
+
 pub fn split_committee(cluster: &mut Cluster) {
     hide_updates(cluster, 4);
 }
