@@ -17,8 +17,8 @@ use super::{
     index::{CachedRecord, Firing, NAMED_RECORD_BIT, derive_record_index},
 };
 use crate::{
-    ClientError, CompletedRead, OperationError, Plaintext, ReadHint, RecordKeys, Version,
-    client::WriteOptions,
+    ClientError, CompletedRead, OperationError, Plaintext, ReadHint, RecordKeys, Uncertainty,
+    Version, client::WriteOptions,
 };
 
 pub const SUCCESSORS_FILE_NAME: &str = "successors";
@@ -109,12 +109,17 @@ impl Vault {
                 }
                 (Some(previous @ Err(_)), ..) | (Some(previous), _, Ok(_)) => return previous,
                 (Some(Ok(fired)), None, Err(error)) => {
-                    // The fired version is then the one that survives.
                     if let ClientError::Operation {
-                        error: OperationError::Unconfirmed(version, _),
+                        error: OperationError::Unconfirmed(version, uncertainty),
                         ..
                     } = error
                     {
+                        if *uncertainty == Uncertainty::Permanent
+                            && self.is_due_after_losses(&fired)
+                        {
+                            return Ok(fired);
+                        }
+                        // The fired version is then the one that survives.
                         *version = fired.version;
                     }
                     return result;
@@ -132,6 +137,12 @@ impl Vault {
             }
             (previous, count) = (Some(result), count + 1);
         }
+    }
+
+    /// Whether no loss of data can have taken a successor of `fired`.
+    fn is_due_after_losses(&self, fired: &CompletedRead) -> bool {
+        let deadline_ms = fired.release.as_ref().map(|release| release.policy.first_deadline_ms);
+        self.network().list_data_losses().iter().all(|loss| Some(loss.time_ms()) < deadline_ms)
     }
 
     /// Copies the fired version of `name` into a new successor, unless another device has created that.
