@@ -10,6 +10,7 @@ mod departures;
 mod failure_detection;
 mod fixture;
 mod format_v1;
+mod format_v4;
 mod governance;
 mod hidden_lock;
 mod join_codes;
