@@ -34,6 +34,9 @@ const MAX_READ_BYTES: usize = 64 << 10;
 const PARTITION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the connection attempts that accumulate during a partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A paused peer never closes the connections that others have abandoned, which would use up the
+/// emulator's file descriptors.
+const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(15);
 /// A partitioned direction fails once its oldest bytes have waited this long, as TCP's does.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(100);
 
@@ -94,17 +97,21 @@ pub(super) async fn proxy_connection(
     }
     let socket = TcpSocket::new_v4()?;
     socket.bind(SocketAddr::new(source_ip, 0))?;
-    let mut upstream = socket.connect(listen_address).await?;
+    let mut upstream = timeout(CONNECT_TIMEOUT, socket.connect(listen_address)).await??;
     accepted.set_nodelay(true)?;
     upstream.set_nodelay(true)?;
     let (accepted_reader, accepted_writer) = accepted.split();
     let (upstream_reader, upstream_writer) = upstream.split();
     // A failed direction must not end the other, whose queued bytes and FIN are still in flight.
-    let (forward_result, backward_result) = tokio::join!(
-        forward.copy_stream(accepted_reader, upstream_writer),
-        backward.copy_stream(upstream_reader, accepted_writer),
-    );
-    forward_result.and(backward_result)
+    let mut forward = pin!(forward.copy_stream(accepted_reader, upstream_writer));
+    let mut backward = pin!(backward.copy_stream(upstream_reader, accepted_writer));
+    tokio::select! {
+        result = &mut backward => forward.await.and(result),
+        result = &mut forward => match result {
+            Ok(()) => timeout(HALF_CLOSED_TIMEOUT, backward).await?,
+            Err(error) => backward.await.and(Err(error)),
+        },
+    }
 }
 
 impl Direction<'_> {
