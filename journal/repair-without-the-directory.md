@@ -1,98 +1,88 @@
 # Repair without the directory
 
-This design is model-checked, and not built. The models are in `crates/tiwa-lab/src/model/escrow/`.
+[The manual](../docs/escrow.md) has the rules as built. The models are in `crates/tiwa-lab/src/model/escrow/` and `crates/tiwa-lab/src/escrow_loss.rs`.
 
 ## Problem
 
-Only the directory activates a configuration, and 5 stopped authorities stop it. Peers keep departing, so a shard is lost once 5 of its members have gone. With 20 million records and 10% of peers leaving each hour, that is a computed 590 records in 30 minutes and 260,000 in 2 hours.
+Only the directory activates a configuration, and 5 stopped authorities stop it. Peers keep departing, so a shard is lost once 5 of its members have gone. With 20 million records and 10% of peers leaving each hour, that is 590 records in 30 minutes and 260,000 in 2 hours, by the binomial formula.
 
-In an *escrow*, the surviving members reshare the shard to 9 *holders*, who serve nobody. When the directory returns, an ordinary handoff takes its dealings from the holders. Nothing forks, and clients do not change. The data is then safe. The hard part is to *confirm* it: a merge needs 5 members' seals to know that no later write, check-in or firing exists, and by then under 5 members are left.
+Two things must outlast the members: the shares, and the knowledge that no later write, check-in or firing exists. Letting 7 members sign their own successor is no way out. It forks against a 5-seal activation with 3 liars, and cannot act after 3 simultaneous departures.
 
-## What a member does when it deals
+**The limit.** A departure must be noticed, which takes a timeout, and one index must be rebuilt from 5 others: about 45 MB for a shard of 305 records, or 7 s at the repair cap. A design that repairs at 7 live holders loses a shard only if 3 more depart within that time.
 
-| Rule | Data | Confirmation | A quorum that returns before the directory | Model |
-|---|---|---|---|---|
-| Keeps serving | Kept | None: 260,000 records stay unconfirmed, and their releases never fire | Serves | Safe |
-| Keeps serving, and its statement counts as a seal | Kept | Wrong | Serves | Stale read, firing after a check-in and a second firing, with no liar |
-| Seals, as first designed | Kept | Yes | Waits for the directory, which breaks P4 | Safe, but waits |
-| **Suspends, until 7 holders cancel the escrow** | Kept | Yes | Serves, unless the escrow was finalized or 3 holders are silent | Safe |
+## Keeping the shares
+
+| | Reshare to 9 holders, as first designed | **Recover the member's own share** |
+|---|---|---|
+| Agreement | A coordinator, a list of holders, 7 signatures, and a chain of such escrows | None. A replica acts alone, and 2 replicas of one index are harmless |
+| Stored | Every escrow that a holder has signed, with a bound to invent | The rows of the active configuration, as at a member |
+| Merge | Must select one escrow, and track its commitments | A dealing of index `i` verifies against the same commitments, whoever signs it |
+| Work for one departure | 7 dealings and 9 verifications of every record | One scalar from each of 5 helpers, and one verification |
+| Writes after the copy | A further escrow | The replica's next pass |
+| Fragments, erasure | New code for each escrow | The existing code, unchanged |
+| Secrecy | A fresh polynomial for each list | No peer may ever get 2 indexes |
+| New cryptography | None | Masked Lagrange summands, 60 lines |
+| Lost in 2 hours; unconfirmed | 23; 930, with a timeout of 120 s | Under 2; 190, with about 60 s |
+
+The first was model-checked at commit `a00e158`, and never built. Reading the handoff showed why it would be large: its coordinator and signer assume one target that the directory's placement names. The difference in losses is mostly that of the timeouts.
+
+**Which peer gets which index.** Filling vacancies in the order of the ranking is natural, and wrong. Helpers see different vacancies and different last epochs, so one peer gets 2 indexes, and with 3 members it has 5 shares. Helpers cannot prevent that by remembering whom they helped, since 2 sets of helpers need share no honest one. The index is therefore a function of the configuration, the group and the key. Giving each group 2 indexes also keeps the group cap against an adversary that cuts links. It costs candidates: with 8 groups and 64 peers, about 1 index in 8 has none that is live.
+
+**Finding a lying helper.** A masked summand cannot be verified alone. Commitments to the masks would only show that one of a pair lies. There are at most 56 sets of helpers and each costs one round trip, so the replica tries them all.
+
+**When to start.** At the first silent member, 83% of shards would copy within 2 hours, and 87% at once in a partition of a fifth of the peers. At the second it is 50% and 56%. The cost is that a version with only 6 honest holders can be lost before any replica starts. The model shows that.
+
+**Noticing a departure.** A peer at the target shares committees with about 1,200 others, and each probe of one opens a connection. Probing all of them every 10 s would be 120 handshakes a second. Holders instead poll in turn and share their suspicions, at 5 polls a second. The first version let each holder cycle from a random start, and one departure went unnoticed for 20 s with polls every 4 s. Holders now derive their turn from the time since the last epoch, so each is polled once in every interval.
+
+## Confirmation
+
+| What a member does without a quorum | Confirmation | A quorum that returns before the directory | Model |
+|---|---|---|---|
+| Keeps serving | None: 260,000 records stay unconfirmed, and their releases never fire | Serves | Safe |
+| Keeps serving, and its statement counts as a seal | Wrong | Serves | Stale read, firing after a check-in and a second firing, with no liar |
+| Seals | Yes | Waits for the directory, which breaks P4 | Safe, but waits |
+| **Suspends, until its witnesses cancel** | Yes | Serves, unless 2 witnesses have finalized or are silent | Safe |
 
 Two further rules were rejected on paper. Sealing only records without a release leaves exactly the releases unconfirmed, for ever if the owner was arrested. Letting sealed members vote fires a release whose owner could not check in.
 
-**No rule satisfies both P2 and P4 without an exception.** Let 6 members deal, and compare two runs. In the first, a seventh member returns, the seven reach an owner but no other holder, and then all members depart. In the second, they all depart at once. If P4 makes the seven serve, they save a check-in or fire. The remaining holders see the same in both runs, so confirming in the second is wrong in the first. The model finds this as `ResumeWithoutHolders`. Resuming must therefore reach the holders, and the exception is a quorum that cannot.
+**No rule satisfies both P2 and P4 without an exception.** Let 6 members make statements, and compare two runs. In the first, a seventh member returns, the seven reach an owner but nobody else, and then all depart. In the second, they all depart at once. If P4 makes the seven serve, they save a check-in or fire. The remaining peers see the same in both runs, so confirming in the second is wrong in the first. The model finds this as `ResumeWithoutWitnesses`.
 
-## The rules
+Each member names its own witnesses, so members need not agree on them either. A lying member gains nothing by its choice, since it could sign a seal.
 
-An escrow's ID is the configuration, the ordered list of holders, and a nonce of its coordinator. Every signature below covers that ID and has its own domain, so none counts towards an activation. *Silent* means that a peer has ignored this peer's own probes for 120 s, and no epoch has arrived for as long.
+| Cancellations; finalizations of 9 | Lying witnesses tolerated, without and with removals | Unconfirmed after 2 hours with 1% of peers hostile |
+|---|---|---|
+| 7; 7, as first designed | 4; 2 | 42,800 |
+| **8; 6** | 4; 3 | 11,400 |
 
-1. **Deal at 7.** Once only 7 members are live, each deals its shares and sends its commits, and *keeps serving*. That dealing confirms nothing.
-2. **Suspend at 6.** The shard has no quorum then. Once 4 other members agree, each stops answering, voting and acknowledging, syncs the escrow's ID, and sends a *statement*: the content of a seal, with its check-ins and certificates. It deals what changed since step 1. It may suspend for several escrows, and for one only once. A statement counts for any target, so a suspended member answers no [sealed read](sealed-reads.md).
-3. **Holders** are the live previous holders at their indexes, and then the next live peers among the last epoch's top 24, under the group cap. A dealer checks that the 9 *identity keys* differ, probes each omitted peer itself, and draws a fresh polynomial for each escrow.
-4. Each holder verifies its shares against the owners' commitments, stores them with the signed statements, rebuilds its fragments, and signs. It keeps *every* escrow that it has signed. To bound that, it signs one incomplete escrow for each coordinator and source, and at most one in 120 s. Seven signatures complete an escrow.
-5. **Repeat** once only 7 *signers* of the latest complete escrow are live. Its signers deal, by step 3.
-6. **Cancel.** A suspended member that reaches 6 others asks the holders to cancel. A holder signs unless it has finalized that escrow, also if it has never seen it, and syncs that decision first. A member resumes when it has 7 cancellations of *every* escrow for which it has suspended. It then starts the releases' grace period. Holders keep the shares of a cancelled escrow.
-7. **Finalize.** A holder signs a finalization unless it has cancelled, and syncs that decision first. It does so only when the directory advances, or when step 5 is due for an escrow with statements. Finalizations travel with the statements to later holders.
-8. **Merge.** A statement counts as its member's seal only with 7 finalizations of its own escrow, or with 5 if the directory has removed every other holder of that escrow. Each member counts once, by its index. The thresholds for seals then apply as today. The merge recomputes the manifest from those seals, and never adopts an escrow's. Any escrow of the configuration may supply the 5 dealings of a version. A higher commit without 5 dealers leaves its record unconfirmed.
-9. A seal states whether its member has ever suspended. The new members start the grace period unless the merge has 7 seals that say no.
-10. After another activation, statements count only as late seals of their own configuration. A configuration that is awaited also awaits the holders that announce themselves, and an abandonment first queries them.
-11. Holders erase under the old members' rules, whichever successor was activated, and never before an activation.
-
-A holder's decision is like a vote: a holder whose disk was rolled back counts as a liar. With `k` finalizations an escrow tolerates `k - 3` lying holders, as `k` seals tolerate `k - 3` lying members.
+Witnesses finalize when 7 are left, so with a quorum of 7 one hostile witness blocked them. Two silent witnesses had already ended any cancellation, so the second row costs only this: 2 hostile witnesses, instead of 3, can keep a returning quorum waiting.
 
 ## Counterexamples
 
-The first four are faults of the design as it was first written. Each row is a planted defect that the tests must find.
+Each row is a planted defect that a model must find.
 
 | Rule | Without it |
 |---|---|
-| 6: a seal can be cancelled | Three members return, and the 9 wait for the directory |
-| 1: the first escrow at 7, not 6 | Two of the 6 are liars, so 4 deal. No further departure is needed |
-| 5: count signers, not listed holders | Two liars sign and omit 2 honest holders. All 9 are live, so nothing repeats, and one departure leaves 4 shares |
-| 9: grace after any suspension, not only after merging an escrow | The deadline passes while members are suspended. The directory returns, they seal afresh, and the release fires at once |
-| 9: 7 seals, not any that are merged | Three suspended members are removed, and 3 others and 2 liars show no suspension |
-| 6: grace after resuming | The members resume after the deadline and vote before the owner can check in |
-| 6: every escrow, not one | A member resumes because escrow B is cancelled, and signs a receipt. Escrow A is finalized with its old statement |
-| 6, 7: decisions are durable | The same holders cancel and finalize one escrow, so a fired release is pending again |
-| 8: a finalization names its escrow | That of escrow A validates a statement of the cancelled escrow B |
-| 8: 5 finalizations need removals | With 4 liars, one honest holder finalizes while 3 cancel |
-| 8: recompute the manifest | An escrow's 5 statements are 4 liars' and that of one member that missed the write |
-| 8: count each member once | One member's statement and its later seal count as two |
-| 2: statements carry certificates | A fired release is pending again |
-| 4: keep every signed escrow | An incomplete escrow replaces the fifth share of the complete one |
-| 3: a fresh polynomial | One candidate fills index 0 of one list and index 1 of another, so it and 3 members have 5 points |
-| 3: identity keys differ | A member that has joined again under a new ID has 2 indexes |
+| The first replica at 7 members, not 6 | Two of the 6 have missed the write |
+| Replicas are replaced, and help | Five departures lose the version, as without an escrow |
+| A further pass after each change of holders | A write on 7 members reaches no earlier replica |
+| Cancel every open statement, not one | A member resumes because B is cancelled, and signs a receipt. A is then finalized |
+| Decisions are durable | The same witnesses cancel and finalize, so a fired release is pending again |
+| A finalization names its statement | That of A validates the cancelled B |
+| 8 cancellations; 5 finalizations need removals | With 4 liars, no honest witness is in both sets |
+| Five statements need removals | They are 4 liars' and that of one member that missed the write |
+| Count each member once | Its statement and its later seal count as two |
+| Statements carry certificates | A fired release is pending again |
+| Grace after resuming, at staying members, and at newcomers that merge a statement | The release fires before its blocked owner can check in |
+| A peer's index does not depend on vacancies | Four peers have 5 shares |
+| Only holders' mask keys count | A replica unmasks each summand with 4 keys of accomplices |
+| Masks name the set of helpers and the recovered index | The difference of 2 summands is a multiple of the helper's share |
 
-## The models
+| Model | Checks | Faults |
+|---|---|---|
+| `answers` | P2; nothing fires early, twice, after a check-in or without the grace period | 4 liars; 2 liars and any removals |
+| `durability` | Live honest peers hold 5 indexes | Any departures, 2 returns, and 2 liars or missed writes |
+| `secrecy` | P3, by Gaussian elimination over every summand that 4 peers can request | Any 4 indexes |
 
-| Model | Checks | Faults | States |
-|---|---|---|---|
-| `answers`, one write and 2 escrows | P2 | 4 liars; 2 liars and any removals | 17,364; 109,876 |
-| `answers`, a check-in that races a firing | P2; nothing fires twice or after a check-in | The same | 6,551; 21,269 |
-| `answers`, a deadline at any point | Nothing fires early, or without the grace period | The same | 384; 849 |
-| `durability`, 3 escrows | Five honest holders remain | 2 liars that coordinate; any departures and returns | 122,897 |
-| `secrecy`, 2 lists | P3 | Any 4 of 13 peers | 466 |
+One more liar breaks `answers` and `durability`. A seal is final, so `answers` asks in every state whether *some* acceptable merge would be wrong. That is how the directory returns at any point.
 
-One more liar breaks `answers` and `durability`, so the budgets are tight. All of them together take about 1 s of CPU time.
-
-Enumerating seals, holders and messages was not tried. A seal is final, so the properties ask in every state whether *some* acceptable merge would be wrong. That is how the directory returns at any point.
-
-**Not modelled:** rules 10 and 11; a second activation; restarts, which count as liars; fragments; complaints; the storage bound of rule 4; and time. `durability` assumes that an escrow completes between two departures. Decisions are taken by whole groups of holders, so the model does not show that 3 finalizations already block a cancellation.
-
-## Expected losses
-
-Records lost of 20 million, from a Monte Carlo model with 60,000 trials for each figure, an escrow that takes 140 s, and no returning peer. That model is not in this repository.
-
-| Escrow | 30 minutes | 2 hours | 6 hours | 2 hours, 1% of peers hostile |
-|---|---|---|---|---|
-| None | 600 | 261,000 | 7,640,000 | 314,000 |
-| First at 6, repeated at 7, top 24 | 31 | 930 | 6,600 | 14,500 |
-| At 7, repeated at 7, any rank | 2.6 | 23 | 90 | 1,300 |
-
-With rules 1 and 2, the third row estimates the lost records, apart from those written between the two steps. The second estimates the records that are kept but unconfirmed, because a member departed before 5 had suspended. Suspending after 30 s of silence cuts its 930 to 43, and costs little, since a suspension can be cancelled.
-
-## Costs
-
-- After a 2-hour stall, 50% of the shards have dealt, against 21% with a first escrow at 6.
-- **P4 keeps one exception.** A returning quorum waits for the directory if 3 holders are silent or have finalized.
-- P3 holds for any 4 peers. But an adversary that can also cut links chooses holders among 24 peers. If 10% of peers are hostile, 5 of those 24 are with probability 8.5%, against 0.09% for a committee.
-- A record that is written after step 1 has only the members' shares until step 2.
+**Not modelled,** and covered only by simulator scenarios: late replicas, erasure, restarts, fragments, complaints and time.

@@ -15,6 +15,7 @@ pub mod onion;
 pub mod record;
 pub mod reshare;
 pub mod secret;
+pub mod share_recovery;
 pub mod signature;
 pub mod size_class;
 pub mod vss;

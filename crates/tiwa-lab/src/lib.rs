@@ -3,6 +3,7 @@
 pub mod adversary;
 pub mod checker;
 pub mod emulator;
+pub mod escrow_loss;
 mod histogram;
 pub mod history;
 pub mod live_shares;

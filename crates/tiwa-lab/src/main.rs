@@ -15,6 +15,7 @@ use tiwa_lab::{
         AdversaryOptions, ScoreOptions, open_circuit_log, run_adversary_command, run_score_command,
     },
     checker::check_history,
+    escrow_loss::print_stall_losses,
     history::read_history,
     run::{HostsCommand, RunOptions, run_command, start_probes, start_traffic_log},
     simulator::{ChurnScenario, simulate_seeds},
@@ -63,6 +64,12 @@ enum Command {
         #[arg(long)]
         verbose: bool,
     },
+    /// Estimates the records that stalls of the directory lose at the target, with and without escrow.
+    StallLoss {
+        /// Batches of 10,000 simulated shards for each figure.
+        #[arg(long, value_name = "COUNT", default_value = "2000")]
+        batches: std::num::NonZero<usize>,
+    },
 }
 
 #[derive(Subcommand)]
@@ -83,6 +90,10 @@ fn main() -> ExitCode {
         Command::Peer(PeerCommand::Run { config }) => run_child_peer(&config),
         Command::Check { history_path } => check_history_file(&history_path),
         Command::Simulate { seeds, churn, verbose } => simulate_seeds(seeds, churn, verbose),
+        Command::StallLoss { batches } => {
+            print_stall_losses(batches.get());
+            Ok(())
+        }
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -9,6 +9,7 @@ use tiwa_lab::simulator::{ChurnScenario, run_churn_scenario};
 fn get_seed_count(scenario: ChurnScenario) -> u64 {
     match scenario {
         ChurnScenario::RandomChurn | ChurnScenario::OldViews | ChurnScenario::LateSeals => 5,
+        ChurnScenario::RandomReturns => 4,
         // These include a failing seed for each defence in `docs/checking.md`.
         ChurnScenario::SplicedFields => 14,
         _ => 1,

@@ -30,6 +30,7 @@ use crate::{
     daemon::{PeerContext, run_task},
     direct_links::{DirectLinks, DirectMessage},
     directory_driver::DirectoryCommand,
+    escrow_log::{EscrowLog, is_escrow_disabled},
     feed_server::FeedQuery,
     logging::log_untimed_warning,
     overdue_releases::OverdueReleaseMonitor,
@@ -90,6 +91,7 @@ struct StorageDriver {
     view: PeerView,
     timer: Interval,
     overdue_releases: OverdueReleaseMonitor,
+    escrow_log: EscrowLog,
     /// When the handoff inbox was last empty.
     inbox_empty_at: MonotonicTime,
     /// The duration of the latest batch's sync.
@@ -156,15 +158,21 @@ impl StorageDriver {
         let view = context.view.borrow().clone();
         let mut timer = tokio::time::interval(TIMER_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut host =
+            ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
+        if is_escrow_disabled() {
+            host.disable_escrow();
+        }
         Self {
             path: context.config.get_store_path(),
             store: BatchedStore::new(store),
-            host: ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s),
+            host,
             rng: rand::rng(),
             views: context.view.clone(),
             view,
             timer,
             overdue_releases: OverdueReleaseMonitor::default(),
+            escrow_log: EscrowLog::default(),
             inbox_empty_at: context.clock.now(),
             sync_duration: Duration::ZERO,
             sync_monitor: SyncMonitor::new(context.clock.now()),
@@ -267,7 +275,8 @@ impl StorageDriver {
             host.handle_guard_heartbeat(clock.now());
         }
         host.handle_timeout(store, clock.now(), rng);
-        self.overdue_releases.handle_tick(store, &view.directory, clock.now());
+        self.overdue_releases.handle_tick(store, view, clock.now());
+        self.escrow_log.handle_tick(host, clock.now());
         let is_guard = view.get_role() == Some(Role::Guard);
         self.guard_since = is_guard.then(|| self.guard_since.unwrap_or(clock.now()));
         publish_status(&self.context, view, host, store, self.guard_since);

@@ -88,6 +88,9 @@ pub struct RunOptions {
     /// Names no issuer, so new records need no storage token. For measuring what tokens cost.
     #[arg(long, conflicts_with = "network")]
     pub no_tokens: bool,
+    /// Repairs nothing while the directory is stalled. For measuring what is lost without that.
+    #[arg(long, conflicts_with = "network")]
+    pub no_escrow: bool,
     /// Prints the report instead of the summary.
     #[arg(long)]
     pub json: bool,

@@ -17,7 +17,7 @@ use super::{
     RunOptions,
     classes::{ClassEmulator, Machine},
     disk_faults::copy_files,
-    probes::enable_probes,
+    probes::{enable_probes, get_no_escrow_path},
 };
 use crate::{emulator::Emulator, workload::Workload};
 
@@ -81,6 +81,9 @@ impl Testbed {
             machines.iter().filter(|machine| machine.is_designated).count(),
         )?;
         enable_probes(&cluster.get_config_path(0))?;
+        if options.no_escrow {
+            fs::write(get_no_escrow_path(&cluster.get_config_path(0)), [])?;
+        }
         let classes = ClassEmulator::new(workload, machines, None);
         Ok(Self { classes, cluster, emulator, _temporary_directory: temporary_directory })
     }

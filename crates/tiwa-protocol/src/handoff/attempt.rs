@@ -11,7 +11,7 @@ use super::{
     Complaint, CompleteProposal, Contribution, HostAction, MAX_PEER_MESSAGE_BYTES, Manifest,
     ManifestProposal, Message, Offer, Seal, SealedPart, Selection,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
-    contribution::CommitTable,
+    contribution::{CommitTable, SealId},
     message_size::compute_max_proposal_bytes,
     salvage::SALVAGE_NUMBER,
     target::Target,
@@ -28,7 +28,7 @@ const MAX_RETRY_STEP: Duration = Duration::from_millis(2500);
 const BYTES_PER_RETRY_STEP: usize = 4 << 20;
 /// How long to wait for further seals that may confirm a record.
 const SEAL_GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// The same after a demanded seal, whose member is reachable and may still deal.
+/// The same after a demanded seal, whose member is reachable and may still deal, or with replicas.
 const DEALING_GRACE_PERIOD: Duration = Duration::from_secs(8);
 /// How long to wait for a dealer's further contributions, which it sends together.
 const REORDERING_TIMEOUT: Duration = Duration::from_millis(200);
@@ -41,6 +41,8 @@ pub(super) struct Attempt {
     /// The newcomers at these indexes must sign.
     admitted: BTreeSet<MemberIndex>,
     offers: BTreeMap<MemberIndex, Offer>,
+    /// The replicas for which `offers` have keys.
+    replicas: BTreeSet<PeerId>,
     pub started_at: MonotonicTime,
     seal_timer: RetryTimer,
     /// In order of arrival, without their commits.
@@ -78,6 +80,7 @@ impl Attempt {
     pub fn new(
         Target { selection, configuration: target, admitted }: Target,
         offers: BTreeMap<MemberIndex, Offer>,
+        replicas: BTreeSet<PeerId>,
         now: MonotonicTime,
     ) -> Self {
         Self {
@@ -85,6 +88,7 @@ impl Attempt {
             selection,
             admitted,
             offers,
+            replicas,
             started_at: now,
             seal_timer: RetryTimer::default(),
             contributions: Vec::new(),
@@ -135,7 +139,7 @@ impl Attempt {
     ) -> Option<BTreeSet<PeerId>> {
         let source = &base.configuration;
         let missing = MemberIndex::ALL.into_iter().filter(|&index| {
-            self.ballot.is_none() && self.find_seal((source.id.number, index)).is_none()
+            self.ballot.is_none() && self.find_seal((source.id.number, index, None)).is_none()
         });
         let members = missing.map(|index| source.get_seat(index).peer_id);
         (context.now >= self.started_at + SEAL_GRACE_PERIOD || self.ballot.is_some())
@@ -156,7 +160,7 @@ impl Attempt {
     ) {
         for demanded in seals {
             if self.find_seal(demanded.signed.seal.get_id()).is_none() {
-                // `Shard::store_demanded_seal` has made the checks that could fail.
+                // The checks that could fail were made when the seal was stored.
                 let _ = self.add_contribution(context, base, demanded.clone());
             }
         }
@@ -209,7 +213,7 @@ impl Attempt {
                 ignore_unless(
                     self.complaints.iter().all(|other| other.part.signed.seal.get_id() != seal_id),
                 )?;
-                context.shared.faulty_dealers.insert(complaint.verify(base, network_id)?);
+                context.shared.faulty_dealers.insert(complaint.verify(base, context.directory)?);
                 self.complaints.push(*complaint);
                 (self.ballot, self.is_merge_unconfirmed) = (None, false);
             }
@@ -274,19 +278,20 @@ impl Attempt {
         let seal = &contribution.signed.seal;
         ignore_unless(seal.counts_for(&self.target))?;
         let seal_id = seal.get_id();
+        ignore_unless(seal.get_replica().is_none_or(|id| {
+            self.replicas.contains(&id) && !self.has_replica_dealt(id, seal.source.number)
+        }))?;
         // Until it is proposed, a demanded seal gives way to one with a dealing.
         ignore_unless(self.find_seal(seal_id).is_none_or(|earlier| {
             self.ballot.is_none() && seal.has_dealing() && !earlier.has_dealing()
         }))?;
-        let dealer = contribution.signed.verify(base, context.directory.network_id())?;
+        let dealer = contribution.signed.verify(base, context.directory)?;
         if seal.sharing_hashes.is_empty() {
             contribution.ciphertexts.clear();
         } else {
             ignore_unless(self.offers.iter().all(|(index, offer)| {
-                let ciphertext = contribution.ciphertexts.get(index);
-                ciphertext.is_some_and(|ciphertext| {
-                    seal.names_part(*index, offer.keys[&dealer], ciphertext)
-                })
+                let part = offer.keys.get(&dealer).zip(contribution.ciphertexts.get(index));
+                part.is_some_and(|(&key, ciphertext)| seal.names_part(*index, key, ciphertext))
             }))?;
         }
         contribution.verify_contents(&mut self.commits, context.directory)?;
@@ -297,7 +302,7 @@ impl Attempt {
         Ok(())
     }
 
-    fn find_seal(&self, seal_id: (u64, MemberIndex)) -> Option<&Seal> {
+    fn find_seal(&self, seal_id: SealId) -> Option<&Seal> {
         let mut seals =
             self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal);
         seals.find(|seal| seal.get_id() == seal_id)
@@ -309,9 +314,20 @@ impl Attempt {
         source: &Configuration,
     ) -> impl Iterator<Item = PeerId> {
         let missing = MemberIndex::ALL.into_iter().filter(|&index| {
-            !self.find_seal((source.id.number, index)).is_some_and(Seal::has_dealing)
+            !self.find_seal((source.id.number, index, None)).is_some_and(Seal::has_dealing)
         });
         missing.map(|index| context.resolve_peer_id(source.get_seat(index)))
+    }
+
+    fn has_replica_dealt(&self, replica: PeerId, number: u64) -> bool {
+        let mut seals = self.contributions.iter().map(|(_, dealt)| &dealt.signed.seal);
+        seals.any(|seal| seal.get_replica() == Some(replica) && seal.source.number == number)
+    }
+
+    fn iter_missing_replicas(&self, base: &Manifest) -> impl Iterator<Item = PeerId> {
+        self.replicas.iter().copied().filter(|&replica| {
+            !base.iter_sources().any(|source| self.has_replica_dealt(replica, source.id.number))
+        })
     }
 
     fn request_seals(&mut self, context: &mut Context, base: &Manifest) {
@@ -328,6 +344,7 @@ impl Attempt {
         let dealers: BTreeSet<_> = sources
             .into_iter()
             .flat_map(|source| self.iter_missing_dealers(context, source))
+            .chain(self.iter_missing_replicas(base))
             .collect();
         for dealer in dealers {
             context.send_for_target(
@@ -376,13 +393,14 @@ impl Attempt {
             return None;
         }
         self.drop_excess_seals(base);
-        let are_all_dealt =
-            self.contributions.iter().all(|(_, dealt)| dealt.signed.seal.has_dealing());
+        let are_all_dealt = self.replicas.is_empty()
+            && self.contributions.iter().all(|(_, dealt)| dealt.signed.seal.has_dealing());
         let grace_period = if are_all_dealt { SEAL_GRACE_PERIOD } else { DEALING_GRACE_PERIOD };
         let may_wait = context.now < self.started_at + grace_period
             && base
                 .iter_required_sources()
                 .flat_map(|source| self.iter_missing_dealers(context, source))
+                .chain(self.iter_missing_replicas(base))
                 .any(|dealer| context.is_active(dealer));
         let seal_count = self.contributions.len();
         let may_await_fallbacks = self.fallback_timeout_at.is_none_or(|time| context.now < time);
@@ -390,8 +408,12 @@ impl Attempt {
         if (may_wait || is_awaiting_fallbacks) && self.is_merge_unconfirmed {
             return None;
         }
-        self.contributions
-            .sort_by_key(|(dealer, _)| context.shared.faulty_dealers.contains(dealer));
+        self.contributions.sort_by_key(|(dealer, dealt)| {
+            (
+                context.shared.faulty_dealers.contains(dealer),
+                dealt.signed.seal.get_replica().is_some(),
+            )
+        });
         let seals: Vec<_> =
             self.contributions.iter().map(|(_, contribution)| &contribution.signed.seal).collect();
         let mut plan =

@@ -284,9 +284,13 @@ impl Shard {
         needs_manifest: bool,
         summary: Option<CommitSummary>,
     ) {
-        let members = self.active.seats.iter().map(|seat| seat.peer_id);
-        let members: Vec<_> =
-            members.filter(|&id| id != context.peer_id && context.is_active(id)).collect();
+        let mut members = Vec::from(self.active.seats.map(|seat| seat.peer_id));
+        // After a stall of the directory, only replicas may be left.
+        if needs_manifest {
+            members.extend(self.escrow.list_replicas(context));
+            members.extend(self.signer.waiting_coordinators.values().flatten());
+        }
+        members.retain(|&id| id != context.peer_id && context.is_active(id));
         self.audit.request_count += 1;
         if let Some(index) = self.audit.request_count.checked_rem(members.len()) {
             let message = Message::GetInventory { needs_manifest, summary };

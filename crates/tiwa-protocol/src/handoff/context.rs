@@ -14,11 +14,12 @@ use tiwa_crypto::{
 
 use super::{
     DEFAULT_REPAIR_BYTES_PER_S, Envelope, HostAction, MAX_PEER_MESSAGE_BYTES, Message, Selection,
-    repair::RepairBudget,
+    escrow::PeerMonitor,
+    repair::{PeerStates, Repair, RepairBudget},
 };
 use crate::{
     directory::{Directory, PeerId, PeerStatus},
-    placement::{Configuration, ConfigurationId, Seat},
+    placement::{Configuration, ConfigurationId, Seat, ShardId},
     rate_limit::{RateLimit, TokenBucket},
     register::{Member, RecordStore, StoreError},
     time::MonotonicTime,
@@ -67,6 +68,13 @@ pub(super) struct SharedState {
     /// How many more copies this peer may start now, as a newcomer.
     pub free_copy_slots: usize,
     pub directory_advanced_at: MonotonicTime,
+    pub is_escrow_enabled: bool,
+    /// Empty unless an escrow is due.
+    pub monitor: PeerMonitor,
+    /// The number of shards that this peer tracked at the latest tick.
+    pub shard_count: usize,
+    /// The shards whose latest activation has merged a statement, until their grace period starts.
+    pub resumed_shards: Vec<ShardId>,
     pub store_error: Option<StoreError>,
 }
 
@@ -158,6 +166,24 @@ impl Context<'_> {
         }
     }
 
+    /// Sends the requests of `repair` that are due, and that the budget allows.
+    pub fn request_fragments(
+        &mut self,
+        repair: &mut Repair,
+        active: ConfigurationId,
+        selection: &Selection,
+    ) {
+        let SharedState { repair_budget, monitor, .. } = &mut *self.shared;
+        let get_status = |peer_id| match get_peer_status(self.directory, peer_id) {
+            PeerStatus::Active if monitor.is_unresponsive(peer_id) => PeerStatus::Silent,
+            status => status,
+        };
+        let peers = PeerStates { own_id: self.peer_id, get_status: &get_status, now: self.now };
+        for (holder, fragments) in repair.poll_requests(&peers, repair_budget, self.store) {
+            self.send_for_target(holder, active, selection, Message::GetFragments(fragments));
+        }
+    }
+
     pub fn verify_request_rate(&mut self, requester: PeerId) -> StepResult {
         let buckets = &mut self.shared.requester_buckets;
         buckets.retain(|_, bucket| !bucket.is_full(self.now));
@@ -200,7 +226,11 @@ impl Context<'_> {
     }
 
     pub fn is_directory_advancing(&self) -> bool {
-        self.now < self.shared.directory_advanced_at + DIRECTORY_STALL_TIMEOUT
+        self.get_time_since_epoch() < DIRECTORY_STALL_TIMEOUT
+    }
+
+    pub fn get_time_since_epoch(&self) -> Duration {
+        self.now.duration_since(self.shared.directory_advanced_at)
     }
 
     /// Whether losses or missed ticks hold the link rate down. Handoffs then yield to clients.

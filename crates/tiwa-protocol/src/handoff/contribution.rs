@@ -9,13 +9,13 @@ use tiwa_crypto::{
     onion::{OnionPublicKey, OnionSecretKey},
     reshare::verify_subshare,
     secret::Secret,
-    signature::{Signature, SigningKey},
+    signature::{Signature, SigningKey, VerifyingKey},
     vss::{CoefficientCommitments, Commitments, MemberIndex, Share},
 };
 use zeroize::Zeroizing;
 
 use super::{
-    Manifest,
+    Manifest, Witnesses,
     context::{StepError, StepResult, ignore_unless},
     message_size::MAX_CONTENT_RECORDS,
     salvage::SALVAGE_NUMBER,
@@ -46,6 +46,8 @@ pub struct Seal {
     pub target_hash: Option<Digest>,
     /// The signer's index in `source`.
     pub dealer: MemberIndex,
+    /// Who has signed, and under which condition the seal counts.
+    pub role: SealRole,
     /// Whether `commit_hashes` is exhaustive. False for a damaged or empty store.
     pub is_complete: bool,
     /// Whether one process served `source` until the seal, so that no rollback was possible.
@@ -67,6 +69,20 @@ pub struct Seal {
     pub recipients: BTreeMap<MemberIndex, (OnionPublicKey, Digest)>,
 }
 
+/// The signer of a seal.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealRole {
+    /// The member, which never serves the configuration again.
+    Member,
+    /// The member, during a stall of the directory. The seal counts once its witnesses finalize it.
+    SuspendedMember(Witnesses),
+    /// This peer, which has recovered the member's shares. Only its dealing counts.
+    Replica(PeerId),
+}
+
+/// A seal's source number, its index, and its signer if that is a replica. It is unique in a proposal.
+pub(super) type SealId = (u64, MemberIndex, Option<PeerId>);
+
 /// Names the shares of one version in a seal's configuration.
 ///
 /// Any owner can copy another record's commitments into a header, so a dealing that named only
@@ -83,6 +99,8 @@ pub struct SignedSeal {
     /// The signed value.
     pub seal: Seal,
     signature: Signature,
+    /// The witnesses' signatures, if the member was suspended.
+    pub finalizations: BTreeMap<PeerId, Signature>,
 }
 
 /// A seal with every value that it names by hash.
@@ -199,12 +217,18 @@ impl Seal {
     /// Signs as the dealer.
     pub fn sign(self, network_id: Digest, identity_key: &SigningKey) -> SignedSeal {
         let signature = identity_key.sign_value(SEAL_DOMAIN, &(network_id, Self::hash_item(&self)));
-        SignedSeal { seal: self, signature }
+        SignedSeal { seal: self, signature, finalizations: BTreeMap::new() }
     }
 
-    /// Returns the source's number and the dealer's index, which are unique in a proposal.
-    pub(super) fn get_id(&self) -> (u64, MemberIndex) {
-        (self.source.number, self.dealer)
+    pub(super) fn get_id(&self) -> SealId {
+        (self.source.number, self.dealer, self.get_replica())
+    }
+
+    pub(super) fn get_replica(&self) -> Option<PeerId> {
+        match self.role {
+            SealRole::Replica(peer_id) => Some(peer_id),
+            _ => None,
+        }
     }
 
     fn may_name_commit(&self, commit: &Commit) -> bool {
@@ -230,16 +254,32 @@ impl Seal {
 }
 
 impl SignedSeal {
-    /// Checks that a member of one of the sources of `base` signed, and returns that member.
-    pub(super) fn verify(&self, base: &Manifest, network_id: Digest) -> StepResult<PeerId> {
-        let source = base.iter_sources().find(|source| source.id == self.seal.source);
+    /// Checks that the seal counts for one of the sources of `base`, and returns its signer.
+    pub(super) fn verify(&self, base: &Manifest, directory: &Directory) -> StepResult<PeerId> {
+        let (seal, network_id) = (&self.seal, directory.network_id());
+        let source = base.iter_sources().find(|source| source.id == seal.source);
+        let source = source.ok_or(StepError::Ignored)?;
         // Members apply the cap separately, so a merge of their seals can exceed it.
         let max_sharing_count = MAX_DEALT_SHARINGS.max(base.count_content_records());
-        ignore_unless(self.seal.sharing_hashes.len() <= max_sharing_count)?;
-        self.verify_member(source.ok_or(StepError::Ignored)?, network_id)
+        ignore_unless(seal.sharing_hashes.len() <= max_sharing_count)?;
+        match seal.role {
+            SealRole::Member => ignore_unless(self.finalizations.is_empty())?,
+            SealRole::SuspendedMember(ref witnesses) => {
+                ignore_unless(source.id == base.configuration.id)?;
+                witnesses.verify_finalized(self, directory)?
+            }
+            // Any peer may try, since each new member verifies its shares.
+            SealRole::Replica(peer_id) => {
+                ignore_unless(source.id.number != SALVAGE_NUMBER && self.finalizations.is_empty())?;
+                ignore_unless(seal.commit_hashes.is_empty() && seal.evidence_hashes.is_empty())?;
+                let peer = directory.get_known_peer(peer_id).ok_or(StepError::Ignored)?;
+                return self.verify_signature(&peer.identity_key, network_id).map(|()| peer_id);
+            }
+        }
+        self.verify_member(source, network_id)
     }
 
-    /// The part of [`Self::verify`] that needs no manifest.
+    /// Checks the member's signature, which needs no manifest. It ignores the role.
     pub(super) fn verify_member(
         &self,
         source: &Configuration,
@@ -248,9 +288,12 @@ impl SignedSeal {
         let (seal, seat) = (&self.seal, source.get_seat(self.seal.dealer));
         ignore_unless(seal.source == source.id && seal.commit_hashes.len() <= MAX_CONTENT_RECORDS)?;
         ignore_unless(seal.evidence_hashes.len() <= MAX_SEALED_EVIDENCE)?;
-        let value = (network_id, Seal::hash_item(seal));
-        seat.identity_key.verify_value(SEAL_DOMAIN, &value, &self.signature)?;
-        Ok(seat.peer_id)
+        self.verify_signature(&seat.identity_key, network_id).map(|()| seat.peer_id)
+    }
+
+    fn verify_signature(&self, key: &VerifyingKey, network_id: Digest) -> StepResult {
+        let value = (network_id, Seal::hash_item(&self.seal));
+        Ok(key.verify_value(SEAL_DOMAIN, &value, &self.signature)?)
     }
 }
 
@@ -275,8 +318,8 @@ impl SealedPart {
 
 impl Complaint {
     /// Returns the accused dealer if the proof is valid.
-    pub(super) fn verify(&self, base: &Manifest, network_id: Digest) -> StepResult<PeerId> {
-        let dealer = self.part.signed.verify(base, network_id)?;
+    pub(super) fn verify(&self, base: &Manifest, directory: &Directory) -> StepResult<PeerId> {
+        let dealer = self.part.signed.verify(base, directory)?;
         let seal = &self.part.signed.seal;
         // Proposals forward the complaint, so padding in `evidence` could exceed their size limit.
         let dealt_count = self.evidence.as_ref().map_or(0, |(_, dealt)| dealt.len());

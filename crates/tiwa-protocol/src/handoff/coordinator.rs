@@ -1,6 +1,9 @@
 //! Drives one handoff. Every new member can coordinate, and no other peer trusts it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::RngExt;
 use tiwa_crypto::vss::{MemberIndex, SHARE_COUNT};
@@ -42,6 +45,8 @@ pub(super) struct Coordinator {
     /// False once this coordinator has skipped peers, which may answer their probes.
     may_skip: bool,
     started_at: MonotonicTime,
+    /// The replicas that deal. All offers must name the same.
+    replicas: BTreeSet<PeerId>,
     offers: BTreeMap<MemberIndex, Offer>,
     phase: Phase,
 }
@@ -100,7 +105,8 @@ impl Shard {
         let target = self.resolve_target(context, selection.clone())?;
         context.shared.free_coordinator_slots =
             context.shared.free_coordinator_slots.saturating_sub(1);
-        Some(Box::new(Coordinator::new(target, selection, context.now)))
+        let replicas = self.escrow.list_replicas(context);
+        Some(Box::new(Coordinator { replicas, ..Coordinator::new(target, selection, context.now) }))
     }
 
     /// Collects the offers of `coordinator`, and starts its attempt once this peer may seal.
@@ -143,7 +149,12 @@ impl Shard {
         base: &Manifest,
     ) -> bool {
         let Phase::Resharing(attempt) = &mut coordinator.phase else { return true };
-        attempt.add_demanded_seals(context, base, self.seal_demands.seals.values());
+        let statements = self.escrow.iter_seals(context.directory);
+        attempt.add_demanded_seals(
+            context,
+            base,
+            self.seal_demands.seals.values().chain(statements),
+        );
         attempt.advance(context, base);
         if let Some(members) = attempt.list_overdue_dealers(context, base) {
             self.seal_demands.overdue_members = members;
@@ -199,6 +210,7 @@ impl Coordinator {
             shard_selection,
             may_skip: true,
             started_at: now,
+            replicas: BTreeSet::new(),
             offers: BTreeMap::new(),
             phase: Phase::Preparing(RetryTimer::default()),
         }
@@ -229,7 +241,12 @@ impl Coordinator {
         match (&mut self.phase, reply) {
             (Phase::Resharing(_), Message::ForwardedOffer(member_index, offer)) => {
                 ignore_unless(!self.offers.contains_key(&member_index))?;
-                offer.verify_for_dealers(base, network_id, target, member_index)?;
+                offer.verify_for_dealers(
+                    (base, &self.replicas),
+                    network_id,
+                    target,
+                    member_index,
+                )?;
                 self.offers.insert(member_index, offer);
                 self.start_attempt(context.now);
             }
@@ -238,7 +255,12 @@ impl Coordinator {
             }
             (_, Message::Offer(offer)) => {
                 let member_index = target.find_member_index(from).ok_or(StepError::Ignored)?;
-                offer.verify_for_dealers(base, network_id, target, member_index)?;
+                offer.verify_for_dealers(
+                    (base, &self.replicas),
+                    network_id,
+                    target,
+                    member_index,
+                )?;
                 self.offers.insert(member_index, offer);
             }
             _ => {}
@@ -247,7 +269,8 @@ impl Coordinator {
     }
 
     fn start_attempt(&mut self, now: MonotonicTime) {
-        let attempt = Attempt::new(self.target.clone(), self.offers.clone(), now);
+        let attempt =
+            Attempt::new(self.target.clone(), self.offers.clone(), self.replicas.clone(), now);
         self.phase = Phase::Resharing(Box::new(attempt));
     }
 
@@ -277,7 +300,12 @@ impl Coordinator {
         };
         for index in self.iter_missing_offers().filter(|_| is_due) {
             let (member, selection) = (self.get_member(index), &self.target.selection);
-            context.send_for_target(member, shard.active.id, selection, Message::Prepare);
+            context.send_for_target(
+                member,
+                shard.active.id,
+                selection,
+                Message::Prepare(self.replicas.clone()),
+            );
         }
         let waited = context.now.duration_since(self.started_at);
         let is_active = |&index: &MemberIndex| context.is_active(self.get_member(index));
@@ -313,7 +341,7 @@ impl Coordinator {
         let (may_skip, shard) = (!self.is_skipping(), self.target.configuration.id.shard);
         let target = Target::compute(context.directory, shard, self.shard_selection.clone());
         let Some(target) = target.filter(|_| !(may_skip && self.may_skip)) else { return false };
-        *self = Self { may_skip, ..Self::new(target, self.shard_selection.clone(), context.now) };
+        self.restart(target, may_skip, context.now);
         true
     }
 
@@ -335,8 +363,12 @@ impl Coordinator {
                 && it.configuration.seats.iter().all(|seat| context.is_active(seat.peer_id))
         });
         let Some(target) = target else { return false };
-        let shard_selection = self.shard_selection.clone();
-        *self = Self { may_skip: false, ..Self::new(target, shard_selection, context.now) };
+        self.restart(target, false, context.now);
         true
+    }
+
+    fn restart(&mut self, target: Target, may_skip: bool, now: MonotonicTime) {
+        let replicas = std::mem::take(&mut self.replicas);
+        *self = Self { may_skip, replicas, ..Self::new(target, self.shard_selection.clone(), now) };
     }
 }

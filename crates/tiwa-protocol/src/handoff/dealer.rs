@@ -11,7 +11,7 @@ use tiwa_crypto::{
 use zeroize::Zeroizing;
 
 use super::{
-    Contribution, Message, Offer, Seal,
+    Contribution, Message, Offer, Seal, SealRole,
     context::{Context, RetryTimer, StepResult, ignore_unless},
     contribution::{CommitTable, MAX_DEALT_SHARINGS, SharingId},
     durable::{RecordScan, Row, Tenure, load_member_index, load_seated_id},
@@ -125,6 +125,8 @@ impl Shard {
                 self.stop_writing(context);
                 let newcomers = admitted.iter().map(|&index| target.get_seat(index).peer_id);
                 self.joins.record_seal(&newcomers.collect(), now);
+            }
+            if own_index.is_some() || self.escrow.is_replica() {
                 sources.push(self.active.id.number);
             }
             let build = |number| self.build_contribution(context, number, Some(target), offers);
@@ -179,7 +181,8 @@ impl Shard {
         {
             tenure = Some(Tenure { member_index, is_sealed_continuously: true });
         }
-        let dealer = load_member_index(context.store, source)
+        let replica_index = Row::Replica.load(context.store, source).ok().flatten();
+        let dealer = (replica_index.or_else(|| load_member_index(context.store, source)))
             .or(seat.filter(|_| source == self.active.id))?;
         let scan = RecordScan::load(context.store, source);
         let (mut sharing_hashes, mut commitments) = (Vec::new(), Vec::new());
@@ -211,7 +214,10 @@ impl Shard {
             recipients.insert(member_index, (key, Seal::hash_item(&ciphertext)));
             ciphertexts.insert(member_index, ciphertext);
         }
-        let commits = scan.list_new_commits();
+        let (role, commits) = match replica_index {
+            Some(_) => (SealRole::Replica(context.peer_id), Vec::new()),
+            None => (SealRole::Member, scan.list_new_commits()),
+        };
         let (evidence, evidence_completeness) = list_evidence(context.store, source, &scan.states);
         let is_intact = tenure.is_some() && scan.error.is_none() && evidence_completeness.is_ok();
         let is_continuous = tenure.is_some_and(|tenure| tenure.is_sealed_continuously);
@@ -222,6 +228,7 @@ impl Shard {
             source: self.get_configuration_id(seal_number),
             target_hash: target.map(Seal::hash_target),
             dealer,
+            role,
             is_complete: is_intact && !is_outdated,
             is_continuous,
             is_uninstalled: scan.error.is_none()
@@ -253,7 +260,7 @@ impl Shard {
 
 /// Lists the shares of every held version, highest commits first. The dealing travels with the
 /// seal, before the merge has decided which version of each record is carried.
-fn list_shares(scan: &RecordScan) -> Vec<(SharingId, &Share)> {
+pub(super) fn list_shares(scan: &RecordScan) -> Vec<(SharingId, &Share)> {
     let mut shares = Vec::new();
     for state in scan.states.values() {
         let highest = state.get_highest_commit().map(|commit| commit.proposal.version());

@@ -43,6 +43,10 @@ pub(super) enum Row {
     SeatedId,
     /// Always `true`. The configuration's other rows come from an old copy of the store.
     Outdated,
+    /// The [`MemberIndex`] whose shares this peer holds as a replica, without a seat.
+    Replica,
+    /// A suspended member's latest statement, and this peer's decisions as its witness.
+    Statement(MemberIndex),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -15,11 +15,17 @@ use tiwa_crypto::{hash::Digest, vss::MemberIndex};
 use super::{
     CompleteProposal, Manifest, ManifestProposal, Message, Seal,
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
+    contribution::SealId,
+    escrow::MAX_REPLICA_COUNT,
     shard::Shard,
     signer::ProposalSource,
     target::Target,
 };
-use crate::{directory::PeerId, placement::Configuration, time::MonotonicTime};
+use crate::{
+    directory::{Directory, PeerId},
+    placement::Configuration,
+    time::MonotonicTime,
+};
 
 const OBJECTION_TIMEOUT: Duration = Duration::from_secs(4);
 const REQUEST_RETRY_STEP: Duration = Duration::from_secs(2);
@@ -39,7 +45,9 @@ struct Delivery {
     /// The members whose offers the coordinator has used.
     recipients: BTreeSet<MemberIndex>,
     /// The IDs of the seals that no complaint in the proposal accuses.
-    unaccused_seals: BTreeSet<(u64, MemberIndex)>,
+    unaccused_seals: BTreeSet<SealId>,
+    /// The peers for which every offer must have a key.
+    dealers: BTreeSet<PeerId>,
     /// Each member's first valid objection, as a message for the coordinator.
     objections: BTreeMap<PeerId, Message>,
 }
@@ -72,20 +80,25 @@ impl Delivery {
     fn verify_objection(
         &self,
         base: &Manifest,
-        network_id: Digest,
+        directory: &Directory,
         sender: PeerId,
         reply: &Message,
     ) -> StepResult<Message> {
         let member_index = self.target.find_member_index(sender).ok_or(StepError::Ignored)?;
         match reply {
             Message::Offer(offer) if !self.recipients.contains(&member_index) => {
-                offer.verify_for_dealers(base, network_id, &self.target, member_index)?;
+                offer.verify_for_dealers(
+                    (base, &self.dealers),
+                    directory.network_id(),
+                    &self.target,
+                    member_index,
+                )?;
                 Ok(Message::ForwardedOffer(member_index, offer.clone()))
             }
             Message::Complaint(complaint)
                 if self.unaccused_seals.contains(&complaint.part.signed.seal.get_id()) =>
             {
-                complaint.verify(base, network_id).map(|_| reply.clone())
+                complaint.verify(base, directory).map(|_| reply.clone())
             }
             _ => Err(StepError::Ignored),
         }
@@ -94,7 +107,16 @@ impl Delivery {
 
 impl CompleteProposal {
     /// Checks that each member in `member_parts` can compute either its shares or a complaint.
-    fn verify(&self, base: &Manifest, network_id: Digest, target: &Configuration) -> StepResult {
+    /// Returns the peers for which their offers have keys.
+    fn verify(
+        &self,
+        base: &Manifest,
+        directory: &Directory,
+        target: &Configuration,
+    ) -> StepResult<BTreeSet<PeerId>> {
+        let (first_offer, _) = self.member_parts.values().next().ok_or(StepError::Ignored)?;
+        let dealers = BTreeSet::from_iter(first_offer.keys.keys().copied());
+        ignore_unless(dealers.difference(&base.list_dealers()).count() <= MAX_REPLICA_COUNT)?;
         let ManifestProposal { parts, commits, dealt_commitments, .. } = &self.proposal;
         let seals = parts.iter().map(|part| &part.signed.seal);
         let expected_hashes: BTreeSet<_> =
@@ -104,19 +126,26 @@ impl CompleteProposal {
         let dealing_hashes = dealt_commitments.iter().map(Seal::hash_item);
         ignore_unless(dealing_hashes.eq(seals.map(|seal| seal.commitments_hash)))?;
         for (&member_index, (offer, ciphertexts)) in &self.member_parts {
-            offer.verify_for_dealers(base, network_id, target, member_index)?;
+            offer.verify_for_dealers(
+                (base, &dealers),
+                directory.network_id(),
+                target,
+                member_index,
+            )?;
             ignore_unless(ciphertexts.len() == parts.len())?;
         }
         for (seal_index, part) in parts.iter().enumerate() {
-            let (dealer, seal) = (part.signed.verify(base, network_id)?, &part.signed.seal);
+            let (dealer, seal) = (part.signed.verify(base, directory)?, &part.signed.seal);
             ignore_unless(
                 seal.sharing_hashes.is_empty()
                     || self.member_parts.iter().all(|(&index, (offer, ciphertexts))| {
-                        seal.names_part(index, offer.keys[&dealer], &ciphertexts[seal_index])
+                        offer.keys.get(&dealer).is_some_and(|&key| {
+                            seal.names_part(index, key, &ciphertexts[seal_index])
+                        })
                     }),
             )?;
         }
-        Ok(())
+        Ok(dealers)
     }
 }
 
@@ -135,7 +164,8 @@ impl Shard {
             accepted.message_hash == complete.proposal.compute_hash(&selection.skipped, target),
         )?;
         ignore_unless(std::mem::take(&mut accepted.forwarding.is_reply_expected))?;
-        complete.verify(base, context.directory.network_id(), target)?;
+        let dealers = complete.verify(base, context.directory, target)?;
+        let prepare = Message::Prepare(&dealers - &base.list_dealers());
         let CompleteProposal { proposal, mut member_parts } = complete;
         // Otherwise a dealer could give a member subshares that match the dealing's commitments but
         // not the manifest's, so that it has neither shares nor a valid complaint.
@@ -154,12 +184,13 @@ impl Shard {
             timeout_at: context.now + OBJECTION_TIMEOUT,
             recipients: member_parts.keys().copied().collect(),
             unaccused_seals,
+            dealers,
             objections: BTreeMap::new(),
         });
         let (manifest_hash, stored) =
             (accepted.activation.manifest_hash, &self.confirmations.stored_manifests);
         for (index, member) in stored.list_unconfirmed_members(context, &accepted.activation) {
-            let message = member_parts.remove(&index).map_or(Message::Prepare, |(_, parts)| {
+            let message = member_parts.remove(&index).map_or(prepare.clone(), |(_, parts)| {
                 let mut proposal = Box::new(proposal.clone());
                 for (part, ciphertext) in proposal.parts.iter_mut().zip(parts) {
                     part.ciphertext = ciphertext;
@@ -193,12 +224,12 @@ impl Shard {
 
     /// Withholds this member's signature from each forwarded proposal that `reply` disproves.
     pub fn record_objection(&mut self, context: &Context, sender: PeerId, reply: &Message) {
-        let network_id = context.directory.network_id();
         for accepted in self.confirmations.accepted.values_mut() {
             if let Some(base) = &self.base
                 && let Some(delivery) = &mut accepted.forwarding.delivery
                 && !delivery.objections.contains_key(&sender)
-                && let Ok(objection) = delivery.verify_objection(base, network_id, sender, reply)
+                && let Ok(objection) =
+                    delivery.verify_objection(base, context.directory, sender, reply)
             {
                 delivery.objections.insert(sender, objection);
             }

@@ -10,10 +10,11 @@ use rand::CryptoRng;
 use tiwa_crypto::{encoding::decode, keys::RecordId, signature::SigningKey};
 
 use super::{
-    Envelope, LossReport, MAX_PEER_MESSAGE_BYTES, Message,
+    Envelope, EscrowMessage, EscrowStatus, LossReport, MAX_PEER_MESSAGE_BYTES, Message,
     context::{Context, SharedState, StepResult, UNANNOUNCED_INCARNATION, ignore_unless},
     copy::MAX_CONCURRENT_COPIES,
     durable::mark_outdated_configurations,
+    escrow::PeerMonitor,
     pacing::schedule_handoffs,
     repair::RepairBudget,
     shard::Shard,
@@ -61,6 +62,8 @@ pub struct ShardStatus {
     pub configuration: ConfigurationId,
     /// Whether the peer answers clients.
     pub is_serving: bool,
+    /// Its part in an escrow of `configuration`.
+    pub escrow: Option<EscrowStatus>,
     /// Whether the peer was seated in `configuration` and knows of no missing share or fragment.
     pub has_all_shares: bool,
     /// The records that `configuration` started without, if the peer has served it.
@@ -107,6 +110,10 @@ impl ShardHost {
             is_resharing_saturated: false,
             due_shard_count: 0,
             directory_advanced_at: MonotonicTime::default(),
+            is_escrow_enabled: true,
+            monitor: PeerMonitor::default(),
+            shard_count: 0,
+            resumed_shards: Vec::new(),
             store_error: None,
         };
         Self { shared, membership: None, shards: BTreeMap::new(), releases: ReleaseHost::default() }
@@ -170,7 +177,8 @@ impl ShardHost {
             return;
         };
         if previous_epoch < Some(directory.epoch()) {
-            self.shared.directory_advanced_at = now;
+            (self.shared.directory_advanced_at, self.shared.monitor) =
+                (now, PeerMonitor::default());
         }
         let was_silent = self.membership.as_ref().is_some_and(|(directory, ..)| {
             directory.get_peer(peer_id).is_some_and(|peer| peer.status == PeerStatus::Silent)
@@ -223,6 +231,9 @@ impl ShardHost {
             }
             advance_shards(shards, context);
         });
+        for shard in self.shared.resumed_shards.drain(..) {
+            self.releases.link_outages.record_outage(shard, now);
+        }
     }
 
     /// Handles the `message` of a [`HostAction::Send`] of peer `from`. Invalid ones are dropped.
@@ -310,6 +321,12 @@ impl ShardHost {
         self.shared.is_outdated = is_outdated;
     }
 
+    /// Switches off repair while the directory is stalled, only to measure what is lost without it.
+    /// `journal/repair-without-the-directory.md` has that comparison.
+    pub fn disable_escrow(&mut self) {
+        self.shared.is_escrow_enabled = false;
+    }
+
     /// States whether messages from peers have been queued for over a second. While they are, the
     /// host accuses no peer of silence, and takes over handoffs later.
     pub fn set_backlogged(&mut self, is_backlogged: bool) {
@@ -372,6 +389,13 @@ fn dispatch_envelope(
     ignore_unless(active.shard.0 < context.directory.shard_count())?;
     let is_listed = context.directory.get_peer(from).is_some();
     ignore_unless(is_listed || matches!(message, Message::GetStatus { .. }))?;
+    if context.is_escrow_due() {
+        context.shared.monitor.record_message(from, context.now);
+    }
+    if let Message::Escrow(EscrowMessage::Ping) = message {
+        context.send_escrow(from, active, EscrowMessage::Pong);
+        return Ok(());
+    }
     match shards.entry(active.shard) {
         Entry::Occupied(entry) => {
             entry.into_mut().handle_message(context, from, active, selection, message)
@@ -379,28 +403,50 @@ fn dispatch_envelope(
         Entry::Vacant(entry) => {
             ignore_unless(matches!(
                 message,
-                Message::Prepare | Message::Invite | Message::RequestHandoff | Message::Probe
+                Message::Prepare(_)
+                    | Message::Invite
+                    | Message::RequestHandoff
+                    | Message::Probe
+                    | Message::Escrow(
+                        EscrowMessage::Report(_)
+                            | EscrowMessage::AnnounceReplica(..)
+                            | EscrowMessage::Cancel(_)
+                    )
             ))?;
             let mut shard = Shard::new(context, active.shard, BTreeSet::new());
             shard.handle_message(context, from, active, selection, message)?;
             shard.handle_timeout(context)?;
-            ignore_unless(shard.is_candidate())?;
+            ignore_unless(is_tracked(&shard, context))?;
             entry.insert(shard);
             Ok(())
         }
     }
 }
 
+/// Whether this peer has rows of `shard`, or may get some.
+fn is_tracked(shard: &Shard, context: &Context) -> bool {
+    !shard.held.is_empty() || shard.is_candidate() || shard.escrow.is_candidate(context.peer_id)
+}
+
 /// Runs each shard's timers.
 fn advance_shards(shards: &mut Shards, context: &mut Context) {
     shards.retain(|_, shard| {
-        !shard.held.is_empty()
-            || shard.is_candidate()
+        is_tracked(shard, context)
             || context.directory.is_abandoned(shard.active.id)
             || shard.active.find_member_index(context.peer_id).is_some()
     });
+    context.shared.shard_count = shards.len();
+    let (is_backlogged, now) = (context.shared.is_backlogged, context.now);
+    for peer_id in context.shared.monitor.poll_pings(is_backlogged, now) {
+        let unused = ConfigurationId { shard: ShardId(0), number: 0 };
+        context.send_escrow(peer_id, unused, EscrowMessage::Ping);
+    }
     let mut busy_shards = Vec::new();
     for shard in shards.values_mut() {
+        if shard.is_quiet() {
+            let result = shard.advance_escrow(context);
+            context.record_error(result);
+        }
         if let Some(hints) = context.shared.member.take_repair_hints(shard.active.id.shard) {
             shard.handle_repair_hints(context, hints);
         }
@@ -427,7 +473,8 @@ fn advance_busy_shards(mut shards: Vec<&mut Shard>, context: &mut Context) {
         coordinators.filter(|coordinator| coordinator.occupies_seal_slot(context.now)).count();
     context.shared.free_seal_slots = MAX_CONCURRENT_SEALS.saturating_sub(sealing_count);
     let copies = shards.iter().flat_map(|shard| &shard.copy);
-    let copying_count = copies.filter(|copy| copy.occupies_slot(context.now)).count();
+    let copying_count = copies.filter(|copy| copy.occupies_slot(context.now)).count()
+        + shards.iter().filter(|shard| shard.escrow.occupies_copy_slot(context.now)).count();
     let max_copy_count = if context.is_network_congested() { 1 } else { MAX_CONCURRENT_COPIES };
     context.shared.free_copy_slots = max_copy_count.saturating_sub(copying_count);
     let resharing_counts = shards.iter().map(|shard| shard.count_resharing_versions(context.now));
@@ -436,7 +483,9 @@ fn advance_busy_shards(mut shards: Vec<&mut Shard>, context: &mut Context) {
     let is_due =
         |shard: &&&mut Shard| shard.due_since.is_some() || !shard.placement.joins.is_empty();
     context.shared.due_shard_count = shards.iter().filter(is_due).count();
-    let requested_bytes = shards.iter().map(|it| it.repair.count_requested_bytes(context.now));
+    let repairs =
+        shards.iter().flat_map(|it| it.escrow.get_repair().into_iter().chain([&it.repair]));
+    let requested_bytes = repairs.map(|repair| repair.count_requested_bytes(context.now));
     context.shared.repair_budget.set_requested_bytes(requested_bytes.sum());
     schedule_handoffs(shards.iter_mut().map(|shard| &mut **shard), context);
     shards.sort_by_cached_key(|shard| {
@@ -446,8 +495,9 @@ fn advance_busy_shards(mut shards: Vec<&mut Shard>, context: &mut Context) {
     });
     context.shared.missing_seals.clear();
     for shard in shards {
-        let result = shard.handle_timeout(context);
-        context.record_error(result);
+        for result in [shard.advance_escrow(context), shard.handle_timeout(context)] {
+            context.record_error(result);
+        }
         // The timers may have installed a configuration, and queued its missing fragments.
         if shard.may_request_fragments(context) {
             shard.request_fragments(context);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
     encoding::decode,
     hash::{Digest, hash_value},
-    vss::THRESHOLD,
+    vss::{MemberIndex, THRESHOLD},
 };
 use zeroize::Zeroizing;
 
@@ -121,7 +121,8 @@ fn load_uninstalled_proposals(
     let neutral_keys =
         [Row::CopiedFragments, Row::Recovered, Row::CleanStops, Row::SeatedId, Row::Outdated]
             .map(|row| row.get_key(configuration));
-    keys.retain(|key| !neutral_keys.contains(key));
+    let statement_keys = MemberIndex::ALL.map(|index| Row::Statement(index).get_key(configuration));
+    keys.retain(|key| !neutral_keys.contains(key) && !statement_keys.contains(key));
     let mut proposals = Vec::new();
     for key in keys.iter().filter(|key| key.is_metadata()) {
         // A key does not reveal its manifest's hash, so each row is decoded as a manifest.

@@ -16,7 +16,7 @@ use tiwa_crypto::{
 use super::{
     Complaint, Dependency, Seal,
     context::Context,
-    contribution::{CommitTable, SharingId},
+    contribution::{CommitTable, SealId, SharingId},
     salvage::{SALVAGE_NUMBER, Salvage},
     sharing_selection::{
         DealtSharing, Selection, add_salvaged_sharing, index_holders, select_sharings,
@@ -311,7 +311,8 @@ impl Manifest {
         seals: &[&Seal],
         counts_uninstalled: bool,
     ) -> bool {
-        let seals = seals.iter().filter(|seal| seal.source == self.configuration.id);
+        let seals = (seals.iter())
+            .filter(|seal| seal.source == self.configuration.id && seal.get_replica().is_none());
         let is_accounted_for = |index| {
             context.get_peer_status(self.configuration.get_seat(index).peer_id)
                 == PeerStatus::Removed
@@ -529,23 +530,24 @@ impl Manifest {
 
     /// Lists the seal IDs of each accused dealer in all sources. With one complaint for each seal,
     /// 4 dealers could outlast the wait for signatures by corrupting their fallbacks too.
-    fn list_accused_seals(&self, complaints: &[Complaint]) -> BTreeSet<(u64, MemberIndex)> {
+    fn list_accused_seals(&self, complaints: &[Complaint]) -> BTreeSet<SealId> {
         let seats = || {
             self.iter_sources().flat_map(|source| {
                 MemberIndex::ALL
-                    .map(|index| ((source.id.number, index), source.get_seat(index).peer_id))
+                    .map(|index| ((source.id.number, index, None), source.get_seat(index).peer_id))
             })
         };
         let is_named = |id| complaints.iter().any(|it| it.part.signed.seal.get_id() == id);
         let dealers: BTreeSet<_> =
             seats().filter(|&(id, _)| is_named(id)).map(|(_, dealer)| dealer).collect();
-        seats().filter(|(_, dealer)| dealers.contains(dealer)).map(|(id, _)| id).collect()
+        let members = seats().filter(|(_, dealer)| dealers.contains(dealer)).map(|(id, _)| id);
+        members.chain(complaints.iter().map(|it| it.part.signed.seal.get_id())).collect()
     }
 
     fn tally_seals(
         &self,
         seals: &[&Seal],
-        accused: &BTreeSet<(u64, MemberIndex)>,
+        accused: &BTreeSet<SealId>,
     ) -> BTreeMap<u64, SealedConfiguration> {
         let tally_source = |source: &Configuration| {
             let earlier = self.unresolved.get(&source.id.number).cloned();
@@ -558,7 +560,10 @@ impl Manifest {
                     SHARE_COUNT],
             });
             sealed.contributors.clear();
-            for seal in seals.iter().filter(|seal| seal.source == source.id) {
+            // A replica's seal shows nothing of what the member has acknowledged, or can still deal.
+            for seal in
+                seals.iter().filter(|it| it.source == source.id && it.get_replica().is_none())
+            {
                 // Any other member may hold the fifth share of a version, and deal it later.
                 if seal.has_dealing() && !accused.contains(&seal.get_id()) {
                     sealed.contributors.insert(seal.dealer);

@@ -16,7 +16,8 @@ use tiwa_crypto::{
 };
 
 use super::{
-    AwaitedSource, CommitSummary, Complaint, Contribution, Manifest, Seal, SealedPart,
+    AwaitedSource, CommitSummary, Complaint, Contribution, EscrowMessage, Manifest, Seal,
+    SealedPart,
     context::{StepResult, ignore_unless},
 };
 use crate::{
@@ -59,8 +60,8 @@ pub struct Selection {
 /// A request or a reply. The requester repeats a request until it has the reply.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// From a coordinator to a new member. Answered by `Offer`.
-    Prepare,
+    /// From a coordinator to a new member, with the replicas that are to deal. Answered by `Offer`.
+    Prepare(BTreeSet<PeerId>),
     /// From a member to a newcomer that is to copy. Answered by `CopyComplete`, once it has.
     Invite,
     /// The new member is ready for the seal.
@@ -151,6 +152,8 @@ pub enum Message {
     /// To the new members of an abandoned shard: the manifest of another configuration, which the
     /// sender can deal.
     SalvageManifest(Box<Manifest>),
+    /// Keeps a shard's records while the directory is stalled.
+    Escrow(EscrowMessage),
 }
 
 /// A new member's ephemeral keys for one handoff.
@@ -268,15 +271,15 @@ impl Offer {
         Self { signature: identity_key.sign_value(OFFER_DOMAIN, &value), keys }
     }
 
-    /// As [`Self::verify`], and requires one key for each dealer of `base`.
+    /// As [`Self::verify`], and requires one key for each dealer of `base` and each of `replicas`.
     pub(super) fn verify_for_dealers(
         &self,
-        base: &Manifest,
+        (base, replicas): (&Manifest, &BTreeSet<PeerId>),
         network_id: Digest,
         target: &Configuration,
         member_index: MemberIndex,
     ) -> StepResult {
-        ignore_unless(self.keys.keys().eq(&base.list_dealers()))?;
+        ignore_unless(self.keys.keys().eq(base.list_dealers().union(replicas)))?;
         Ok(self.verify(network_id, target, member_index)?)
     }
 

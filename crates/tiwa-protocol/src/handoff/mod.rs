@@ -14,6 +14,7 @@ mod copy;
 mod dealer;
 mod durable;
 mod earlier_manifest;
+mod escrow;
 mod forwarding;
 mod fragment_retention;
 mod host;
@@ -37,9 +38,13 @@ mod skip;
 mod target;
 
 pub use commit_summary::CommitSummary;
-pub use contribution::{Complaint, Contribution, Seal, SealedPart, SignedSeal};
+pub use contribution::{Complaint, Contribution, Seal, SealRole, SealedPart, SignedSeal};
 pub use durable::{
     is_completeness_proof, mark_outdated_configurations, mark_recovered_configuration,
+};
+pub use escrow::{
+    ESCROW_DELAY, EscrowMessage, EscrowStatus, FINALIZATION_QUORUM, Listing, Report, SignedMaskKey,
+    SummandRequest, Witnesses, compute_poll_interval, count_escrow_candidates, find_escrow_index,
 };
 pub use host::{DEFAULT_REPAIR_BYTES_PER_S, HostAction, ShardHost, ShardStatus};
 pub use late_signer::AwaitedSource;

@@ -95,6 +95,11 @@ impl Retirement {
             && superseded.all(|it| matches!(it.reports.get(&member), Some((_, true))))
     }
 
+    /// Whether a record is unconfirmed until further holders of configuration `number` deal.
+    pub fn awaits_dealer(&self, number: u64) -> bool {
+        self.awaited_dealers.iter().any(|&(awaited, _)| awaited == number)
+    }
+
     pub fn may_be_unresolved(&self, number: u64) -> bool {
         self.unresolved.is_none() || self.source_numbers.contains(&number)
     }
@@ -150,8 +155,9 @@ impl Shard {
                 peer.role == Role::Guard || (peer.status == PeerStatus::Removed && is_seatless)
             });
         if context.incarnation != UNANNOUNCED_INCARNATION && is_former_peer_or_guard {
-            while let Some(&number) = self.held.range(self.active.id.number..SALVAGE_NUMBER).next()
-            {
+            // A replica or a witness may still be needed. The next handoff erases its rows.
+            let first_number = self.active.id.number + u64::from(self.escrow.has_rows());
+            while let Some(&number) = self.held.range(first_number..SALVAGE_NUMBER).next() {
                 self.erase_records(context, number, &BTreeSet::new())?;
             }
         }
@@ -179,6 +185,7 @@ impl Shard {
                     context.send_message(peer_id, self.active.id, request.clone());
                 }
             }
+            self.announce_earlier_replicas(context);
         }
         Ok(())
     }
@@ -324,6 +331,7 @@ impl Shard {
             });
         }
         let (keys, _) = context.store.list_configuration(configuration);
+        let is_replica = keys.contains(&Row::Replica.get_key(configuration));
         let mut retained_keys: BTreeSet<RecordKey> = keys
             .into_iter()
             .filter(|key| is_retained(&key.record_id) || needed_records.contains(&key.record_id))
@@ -339,6 +347,7 @@ impl Shard {
             Row::ReducedTenure.save(context.store, configuration, &member_index);
             retained_keys.insert(Row::ReducedTenure.get_key(configuration));
         }
+        retained_keys.extend(is_replica.then(|| Row::Replica.get_key(configuration)));
         if load_seated_id(context, configuration) != context.peer_id {
             retained_keys.insert(Row::SeatedId.get_key(configuration));
         }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use super::{
-    Contribution, Message,
+    Contribution, Message, SealRole,
     context::{Context, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     durable::RECORD_READ_COST_BYTES,
@@ -45,7 +45,7 @@ impl SealDemands {
     }
 }
 
-fn compute_cost_bytes(contribution: &Contribution) -> usize {
+pub(super) fn compute_cost_bytes(contribution: &Contribution) -> usize {
     (contribution.commits.len() + contribution.evidence.len() + 1) * RECORD_READ_COST_BYTES
 }
 
@@ -137,6 +137,8 @@ impl Shard {
         ignore_unless(
             self.target.find_member_index(context.peer_id).is_some()
                 && !self.seal_demands.seals.contains_key(&member)
+                && seal.role == SealRole::Member
+                && contribution.signed.finalizations.is_empty()
                 && !seal.has_dealing()
                 && seal.sharing_hashes.is_empty()
                 && contribution.ciphertexts.is_empty(),

@@ -7,26 +7,27 @@ use std::{
 };
 
 use tiwa_crypto::{
-    erasure::PieceCommitment,
+    erasure::{Piece, PieceCommitment},
     hash::Digest,
     keys::RecordId,
     vss::{SHARE_COUNT, Share, THRESHOLD},
 };
 
 use super::{
-    FragmentId, Manifest, Message, Selection, ShardStatus,
+    EscrowStatus, FragmentId, Manifest, Message, Selection, ShardStatus,
     audit::Audit,
     confirmation::Confirmations,
-    context::{Context, RetryTimer, StepError, StepResult, get_peer_status, ignore_unless},
+    context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     coordinator::Coordinator,
     copy::FragmentCopy,
     dealer::DealerState,
     durable::{Row, StoredManifest, Tenure, load_ledger, load_member_index},
+    escrow::Escrow,
     joins::Joins,
     late_signer::LateSignerState,
     loss::{LossReport, LossState},
     pacing::QueuePosition,
-    repair::{FragmentDestination, HeldFragments, PeerStates, Repair, VersionStatus},
+    repair::{FragmentDestination, HeldFragments, Repair, VersionStatus},
     restart_history::RestartHistory,
     retirement::Retirement,
     salvage::SALVAGE_NUMBER,
@@ -121,6 +122,7 @@ pub(super) struct Shard {
     pub audit: Audit,
     pub retirement: Retirement,
     pub loss: LossState,
+    pub escrow: Escrow,
 }
 
 impl Shard {
@@ -128,6 +130,7 @@ impl Shard {
         let active = context.directory.get_configuration(shard);
         let activation = context.directory.get_activation(shard);
         let mut state = Self {
+            escrow: Escrow::load(context, &active, &held),
             held,
             target: active.clone(),
             active,
@@ -198,6 +201,11 @@ impl Shard {
                 let period = if is_repeated { 2 * previous.serving_period } else { Duration::ZERO };
                 self.serving_period = period.clamp(MIN_SERVING_PERIOD, MAX_SERVING_PERIOD);
             }
+            context
+                .shared
+                .resumed_shards
+                .extend(previous.escrow.has_merged_statement.then_some(shard));
+            self.escrow.inherit_announcements(previous.escrow);
             self.retirement = previous.retirement.into_successor();
             self.repair = previous.repair.into_successor(previous.live_member_count);
             self.non_signers = previous.non_signers;
@@ -261,8 +269,10 @@ impl Shard {
         let target = self.resolve_target(context, selection).ok_or(StepError::Ignored)?;
         let is_old_member = self.active.find_member_index(from).is_some();
         let is_new_member = target.configuration.find_member_index(from).is_some();
-        let may_copy =
-            is_old_member || is_new_member || self.placement.find_member_index(from).is_some();
+        let may_copy = is_old_member
+            || is_new_member
+            || self.placement.find_member_index(from).is_some()
+            || self.escrow.is_holder(from);
         let step = match &message {
             // A refused request must not delay the first coordinator once the serving period ends.
             Message::Seal(_) if self.is_seal_allowed(&target.selection, context.now) => {
@@ -306,13 +316,7 @@ impl Shard {
             Message::ProbeReply => self.handle_probe_reply(from, context.now),
             Message::GetStatus { sealable } => self.send_status(context, from, &sealable),
             Message::Fragments(fragments) => {
-                let destination = FragmentDestination {
-                    store: context.store,
-                    active: self.active.id,
-                    target: self.target.id,
-                    held: &mut self.held,
-                };
-                self.repair.handle_fragments(destination, from, fragments)?;
+                self.store_fragments(context, from, fragments)?;
                 self.advance_copy(context);
                 self.advance_signer(context)?
             }
@@ -326,6 +330,13 @@ impl Shard {
             }
             Message::Inventory { manifest, commits } if is_old_member => {
                 self.handle_inventory(context, manifest, commits)?
+            }
+            // The directory has the manifest's hash, so a replica can supply it.
+            Message::Inventory { manifest: manifest @ Some(_), .. } => {
+                self.handle_inventory(context, manifest, Vec::new())?
+            }
+            Message::Escrow(message) => {
+                self.handle_escrow_message(context, from, may_copy, message)?
             }
             Message::Status(status) if is_old_member => {
                 self.handle_status(context, from, status)?
@@ -346,7 +357,9 @@ impl Shard {
             Message::CopyComplete { member_index, incarnation } if self.sealed_at.is_none() => {
                 self.joins.handle_complete_copy(from, member_index, incarnation);
             }
-            Message::Prepare if is_new_member => self.handle_prepare(context, from, &target)?,
+            Message::Prepare(replicas) if is_new_member => {
+                self.handle_prepare(context, from, &target, replicas)?
+            }
             Message::Seal(offers) if is_new_member => {
                 self.handle_seal(context, from, &target, &offers)?
             }
@@ -370,15 +383,25 @@ impl Shard {
     }
 
     pub fn request_fragments(&mut self, context: &mut Context) {
-        let directory = context.directory;
-        let get_status = |peer_id| get_peer_status(directory, peer_id);
-        let peers =
-            PeerStates { own_id: context.peer_id, get_status: &get_status, now: context.now };
-        let budget = &mut context.shared.repair_budget;
-        for (holder, fragments) in self.repair.poll_requests(&peers, budget, context.store) {
-            let message = Message::GetFragments(fragments);
-            context.send_for_target(holder, self.active.id, &self.signer.selection, message);
+        context.request_fragments(&mut self.repair, self.active.id, &self.signer.selection);
+    }
+
+    fn store_fragments(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        fragments: Vec<(FragmentId, Vec<Piece>)>,
+    ) -> StepResult {
+        let (active, target) = (self.active.id, self.target.id);
+        let mut store_in = |repair: &mut Repair, fragments| {
+            let destination =
+                FragmentDestination { store: context.store, active, target, held: &mut self.held };
+            repair.handle_fragments(destination, from, fragments)
+        };
+        if let Some(repair) = self.escrow.get_repair_mut() {
+            store_in(repair, fragments.clone())?;
         }
+        Ok(store_in(&mut self.repair, fragments)?)
     }
 
     pub fn send_fragments(
@@ -408,9 +431,13 @@ impl Shard {
         let unrepairable_count = self.repair.count_unrepairable_records();
         loss.unreadable_record_count += unrepairable_count;
         loss.lacks_fragments = unrepairable_count > 0;
+        let escrow = self.escrow.get_status();
         ShardStatus {
             configuration: self.active.id,
-            is_serving: self.has_served && self.sealed_at.is_none(),
+            is_serving: self.has_served
+                && self.sealed_at.is_none()
+                && escrow != Some(EscrowStatus::Suspended),
+            escrow,
             has_all_shares: self.has_all_shares(|_| false),
             loss,
             sealed_at: self.sealed_at,
@@ -525,6 +552,9 @@ impl Shard {
         );
         self.retirement.set_manifest(&manifest, has_carried_shares);
         self.late_signer.set_manifest(&manifest);
+        if !manifest.has_earlier_sources() {
+            self.escrow.clear_late_announcements();
+        }
         if manifest.count_new_markers() >= MIN_RECLAIMED_MARKERS {
             self.serving_period = self.serving_period.min(MAX_RECLAIMING_PERIOD);
             self.is_handoff_requested = true;

@@ -5,18 +5,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use tiwa_crypto::{
-    hash::Digest,
-    vss::{MemberIndex, THRESHOLD},
-};
+use tiwa_crypto::{hash::Digest, vss::THRESHOLD};
 
 use super::{
     Seal,
-    contribution::SharingId,
+    contribution::{SealId, SharingId},
     manifest::{SealedConfiguration, Sharing},
 };
 
-/// Maps each source number and sharing hash to its positions in distinct, unaccused dealings.
+/// Maps each source number and sharing hash to its positions in unaccused dealings of distinct indexes.
 type HolderIndex = BTreeMap<(u64, Digest), Vec<(usize, usize)>>;
 
 #[derive(Clone, Copy)]
@@ -118,10 +115,7 @@ pub(super) fn add_salvaged_sharing(
     candidates.sort_by_key(|sharing| Reverse(sharing.get_rank()));
 }
 
-pub(super) fn index_holders(
-    seals: &[&Seal],
-    accused: &BTreeSet<(u64, MemberIndex)>,
-) -> HolderIndex {
+pub(super) fn index_holders(seals: &[&Seal], accused: &BTreeSet<SealId>) -> HolderIndex {
     let mut holders = HolderIndex::new();
     for (seal_index, seal) in seals.iter().enumerate() {
         if accused.contains(&seal.get_id()) {
@@ -129,7 +123,7 @@ pub(super) fn index_holders(
         }
         for (item_index, &hash) in seal.sharing_hashes.iter().enumerate() {
             let positions = holders.entry((seal.source.number, hash)).or_default();
-            if positions.last().is_none_or(|&(last_index, _)| last_index != seal_index) {
+            if positions.iter().all(|&(other_index, _)| seals[other_index].dealer != seal.dealer) {
                 positions.push((seal_index, item_index));
             }
         }

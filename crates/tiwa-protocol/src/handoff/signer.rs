@@ -10,15 +10,16 @@ use tiwa_crypto::{
     onion::OnionSecretKey,
     reshare::{verify_shares, verify_subshare},
     secret::Secret,
-    vss::Commitments,
+    vss::{Commitments, MemberIndex},
 };
 
 use super::{
-    Complaint, Manifest, ManifestProposal, Message, Offer, Selection,
+    Complaint, Manifest, ManifestProposal, Message, Offer, SealRole, SealedPart, Selection,
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
     durable::{Row, StoredManifest},
+    escrow::MAX_REPLICA_COUNT,
     forwarding::Forwarding,
     manifest::MergePlan,
     message_size::MAX_FAULTY_MEMBERS,
@@ -28,7 +29,7 @@ use super::{
 };
 use crate::{
     directory::{ActivationProposal, DrainReason, PeerId},
-    placement::Configuration,
+    placement::{Configuration, ConfigurationId},
     register::Commit,
     time::MonotonicTime,
 };
@@ -56,8 +57,8 @@ pub(super) struct SignerState {
     prepared_at: MonotonicTime,
     /// Selects the latest such committee.
     pub selection: Selection,
-    /// The coordinators that wait for this peer's offer.
-    waiting_coordinators: BTreeSet<PeerId>,
+    /// The coordinators that wait for this peer's offer, each with the replicas that it names.
+    pub waiting_coordinators: BTreeMap<PeerId, BTreeSet<PeerId>>,
     /// The offer and the incarnation that signed it. Deriving its keys is expensive.
     pub offer: Option<(u32, Offer)>,
     /// Whether the latest proposal ended with a store error.
@@ -74,7 +75,7 @@ impl SignerState {
             is_candidate: false,
             prepared_at: context.now,
             selection: Selection::default(),
-            waiting_coordinators: BTreeSet::new(),
+            waiting_coordinators: BTreeMap::new(),
             offer: None,
             is_store_failing: false,
             inventory_timer: RetryTimer::default(),
@@ -82,9 +83,60 @@ impl SignerState {
         }
     }
 
+    fn build_offer(
+        &mut self,
+        context: &Context,
+        target: ConfigurationId,
+        dealers: &BTreeSet<PeerId>,
+    ) -> Offer {
+        let cached = self.offer.take().filter(|(incarnation, offer)| {
+            *incarnation == context.incarnation && offer.keys.keys().eq(dealers)
+        });
+        let offer = cached.map(|(_, offer)| offer).unwrap_or_else(|| {
+            let derive_key = |&dealer| {
+                (dealer, OnionSecretKey::from_secret(&self.derive_key_seed(dealer)).public_key())
+            };
+            let (keys, network_id) =
+                (dealers.iter().map(derive_key), context.directory.network_id());
+            Offer::sign(
+                keys.collect(),
+                network_id,
+                target,
+                context.incarnation,
+                &context.shared.identity_key,
+            )
+        });
+        self.offer = Some((context.incarnation, offer.clone()));
+        offer
+    }
+
     fn derive_key_seed(&self, dealer: PeerId) -> Secret {
         self.ephemeral_secret.derive_secret("tiwa/1/handoff-key", &dealer)
     }
+}
+
+/// Lists the sources of `base` with the present ID of each member. A replica stands at each index
+/// whose member has not dealt, by preference one whose part is in `used_seals`.
+fn list_fragment_sources(
+    context: &Context,
+    base: &Manifest,
+    parts: &[SealedPart],
+    used_seals: &BTreeSet<usize>,
+) -> Vec<Configuration> {
+    let mut sources = Vec::from_iter(base.iter_sources().cloned());
+    for source in &mut sources {
+        for (index, seat) in MemberIndex::ALL.into_iter().zip(&mut source.seats) {
+            let dealings =
+                parts.iter().map(|part| &part.signed.seal).enumerate().filter(|(_, seal)| {
+                    (seal.source, seal.dealer) == (source.id, index)
+                        && !seal.sharing_hashes.is_empty()
+                });
+            let best = dealings.min_by_key(|(seal_index, _)| !used_seals.contains(seal_index));
+            let replica = best.and_then(|(_, seal)| seal.get_replica());
+            seat.peer_id = replica.unwrap_or_else(|| context.resolve_peer_id(seat));
+        }
+    }
+    sources
 }
 
 impl Shard {
@@ -125,29 +177,13 @@ impl Shard {
             return Ok(());
         }
         self.select_salvage(context);
-        let network_id = context.directory.network_id();
         if let Some(base) =
             self.base.as_ref().filter(|_| !self.signer.waiting_coordinators.is_empty())
         {
-            let derive_key = |dealer| {
-                (
-                    dealer,
-                    OnionSecretKey::from_secret(&self.signer.derive_key_seed(dealer)).public_key(),
-                )
-            };
-            let offer = match &self.signer.offer {
-                Some((incarnation, offer)) if *incarnation == context.incarnation => offer.clone(),
-                _ => Offer::sign(
-                    base.list_dealers().into_iter().map(derive_key).collect(),
-                    network_id,
-                    self.target.id,
-                    context.incarnation,
-                    &context.shared.identity_key,
-                ),
-            };
-            self.signer.offer = Some((context.incarnation, offer.clone()));
-            for coordinator in std::mem::take(&mut self.signer.waiting_coordinators) {
-                context.send_message(coordinator, self.active.id, Message::Offer(offer.clone()));
+            for (coordinator, replicas) in std::mem::take(&mut self.signer.waiting_coordinators) {
+                let dealers = &base.list_dealers() | &replicas;
+                let offer = self.signer.build_offer(context, self.target.id, &dealers);
+                context.send_message(coordinator, self.active.id, Message::Offer(offer));
             }
         }
         self.send_signatures(context);
@@ -175,7 +211,9 @@ impl Shard {
         context: &mut Context,
         coordinator: PeerId,
         target: &Target,
+        replicas: BTreeSet<PeerId>,
     ) -> StepResult {
+        ignore_unless(replicas.len() <= MAX_REPLICA_COUNT)?;
         let member_index = context.find_seat(&target.configuration).ok_or(StepError::Ignored)?;
         let has_copy = self.copy.as_ref().is_some_and(|copy| copy.is_complete(member_index));
         ignore_unless(self.can_take_seat(context))?;
@@ -187,7 +225,7 @@ impl Shard {
             // After an error, a newcomer would discard the shard and its probes.
             return Ok(());
         }
-        self.signer.waiting_coordinators.insert(coordinator);
+        self.signer.waiting_coordinators.insert(coordinator, replicas);
         self.advance_signer(context)
     }
 
@@ -280,13 +318,12 @@ impl Shard {
         proposal: &ManifestProposal,
     ) -> StepResult<(MergePlan, Vec<PeerId>)> {
         let ManifestProposal { parts, commits, evidence, complaints, .. } = proposal;
-        let network_id = context.directory.network_id();
         let dealers = parts
             .iter()
-            .map(|part| part.signed.verify(base, network_id))
+            .map(|part| part.signed.verify(base, context.directory))
             .collect::<StepResult<Vec<_>>>()?;
         for complaint in complaints {
-            context.shared.faulty_dealers.insert(complaint.verify(base, network_id)?);
+            context.shared.faulty_dealers.insert(complaint.verify(base, context.directory)?);
         }
         let mut table = self.dealer.collect_sealed_commits();
         table.insert_commits(commits.clone(), context.directory)?;
@@ -308,7 +345,7 @@ impl Shard {
         let ManifestProposal { parts, commitments, dealt_commitments, .. } = &proposal;
         let (recipient, base) =
             context.find_seat(target).zip(self.base.clone()).ok_or(StepError::Ignored)?;
-        let network_id = context.directory.network_id();
+        let directory = context.directory;
         let (mut plan, dealers) = self.merge_proposal(context, &base, target, &proposal)?;
         ignore_unless(commitments.len() == plan.reshares.len())?;
         let demanded =
@@ -324,9 +361,7 @@ impl Shard {
             let key_seed = self.signer.derive_key_seed(dealers[seal_index]);
             let complaint =
                 Complaint { part: parts[seal_index].clone(), recipient, key_seed, evidence };
-            complaint
-                .verify(&base, network_id)
-                .map(|_| Err(Message::Complaint(Box::new(complaint))))
+            complaint.verify(&base, directory).map(|_| Err(Message::Complaint(Box::new(complaint))))
         };
         let used_seals: BTreeSet<_> = plan
             .reshares
@@ -335,7 +370,7 @@ impl Shard {
             .map(|(index, _)| index)
             .collect();
         let mut subshares = BTreeMap::new();
-        for seal_index in used_seals {
+        for &seal_index in &used_seals {
             let key_seed = self.signer.derive_key_seed(dealers[seal_index]);
             match parts[seal_index].open_subshares(recipient, &key_seed)? {
                 Some(opened) => subshares.insert(seal_index, opened),
@@ -382,10 +417,7 @@ impl Shard {
         self.held.insert(target.id.number);
         self.write_seal(context);
         context.store.sync()?;
-        let mut sources = Vec::from_iter(base.iter_sources().cloned());
-        for seat in sources.iter_mut().flat_map(|source| &mut source.seats) {
-            seat.peer_id = context.resolve_peer_id(seat);
-        }
+        let sources = list_fragment_sources(context, &base, parts, &used_seals);
         let fragments = plan.reshares.iter().filter_map(|reshare| {
             let surviving = plan.manifest.records[&reshare.record_id].surviving.as_ref()?;
             let source = sources.iter().find(|source| source.id.number == reshare.source)?;
@@ -399,7 +431,12 @@ impl Shard {
             fragments,
             VersionStatus::Committed,
         );
-        self.repair.set_dealers(dealers.into_iter().collect());
+        let is_statement =
+            |it: &SealedPart| matches!(it.signed.seal.role, SealRole::SuspendedMember(_));
+        self.escrow.has_merged_statement |= parts.iter().any(is_statement);
+        // A statement can outlast its member.
+        let dealers = dealers.into_iter().zip(parts).filter(|(_, part)| !is_statement(part));
+        self.repair.set_dealers(dealers.map(|(dealer, _)| dealer).collect());
         Ok(Ok(manifest_hash))
     }
 

@@ -67,6 +67,11 @@ impl LinkOutageHistory {
         }
     }
 
+    /// Starts the grace period of `shard`, whose outage its new members may not have seen.
+    pub fn record_outage(&mut self, shard: ShardId, now: MonotonicTime) {
+        self.0.entry(shard).or_default().delay_end = now + GRACE_PERIOD;
+    }
+
     /// Returns how long the members of `shard` still wait before they act on a deadline.
     pub fn get_delay(&self, shard: ShardId, now: MonotonicTime) -> Option<Duration> {
         let delay_end = self.0.get(&shard)?.delay_end;

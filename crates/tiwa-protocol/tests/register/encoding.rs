@@ -15,7 +15,7 @@ use tiwa_protocol::{
     directory::PeerId,
     handoff::{
         CommitSummary, Contribution, Dependency, Envelope, ManifestProposal, MemberStatus, Message,
-        Offer, Seal, Selection,
+        Offer, Seal, SealRole, Selection,
     },
     register::*,
     release::{Ballot, CheckIn, Evidence, ReleaseMessage, RoundMessage},
@@ -130,6 +130,7 @@ fn build_handoff_messages(
         source,
         target_hash: Some(Digest([7; 32])),
         dealer: MemberIndex::ALL[7],
+        role: SealRole::Member,
         is_complete: true,
         is_continuous: false,
         is_uninstalled: false,
@@ -158,7 +159,7 @@ fn build_handoff_messages(
     };
     let summary = CommitSummary { salt: Digest([12; 32]), digests: vec![13, 14] };
     vec![
-        ("prepare", Message::Prepare),
+        ("prepare", Message::Prepare([PeerId(18)].into())),
         ("invite", Message::Invite),
         ("offer", Message::Offer(offer.clone())),
         ("seal", Message::Seal([(index, offer)].into())),

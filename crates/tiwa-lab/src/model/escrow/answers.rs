@@ -1,33 +1,35 @@
 //! One record of a shard that is escrowed, and one write or check-in that races its release.
 //!
-//! No step has a timer, so members, holders and the directory can fail or return at any point.
-//! Liars sign everything, as members and as holders, and show nothing. A rolled-back disk is a liar.
+//! No step has a timer, so members, witnesses and the directory can fail or return at any point.
+//! Liars sign everything, as members and as witnesses, and show nothing. A rolled-back disk is a liar.
 //! A seal is final, so the properties consider every merge that the directory could accept in a
-//! state, with a new seal of any honest member or with what that member stated in an escrow.
+//! state, with a new seal of any honest member or with any of its finalized statements.
 
 use stateright::{Model, Property};
 use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
-use tiwa_protocol::placement::QUORUM;
+use tiwa_protocol::{handoff::FINALIZATION_QUORUM, placement::QUORUM};
 
 pub const NO_STALE_READ: &str = "every confirming merge carries the saved update";
 pub const NOT_AFTER_CHECK_IN: &str = "a saved update and the firing exclude each other";
 pub const AT_MOST_ONCE: &str = "every confirming merge carries the firing";
 pub const NOT_EARLY: &str = "no release fires before its deadline, or its blocked owner's grace";
-pub const NO_WAIT: &str = "until an escrow is finalized, a quorum can serve without the directory";
+pub const NO_WAIT: &str =
+    "until a statement is finalized, a quorum can serve without the directory";
 pub const CONFIRMS_WITHOUT_MEMBERS: &str =
     "a merge confirms after every honest member has departed";
 
-const MAX_ESCROW_COUNT: usize = 2;
+/// The statements of one member that are not cancelled.
+const MAX_STATEMENT_COUNT: usize = 2;
 
-/// What a member does when it deals.
+/// What a member does when it makes a statement.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DealingRule {
     /// It keeps serving, and its statement confirms nothing.
     Unsealed,
     /// It seals.
     Sealed,
-    /// It stops serving until 7 holders cancel the escrow. Its statement counts as a seal once the
-    /// holders have finalized the escrow. A holder does only one of the two.
+    /// It stops serving until 8 witnesses cancel the statement, which counts as a seal once they have
+    /// finalized it. A witness does only one of the two.
     Suspended,
 }
 
@@ -35,27 +37,28 @@ pub enum DealingRule {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum EscrowDefect {
     CountUnsealedStatements,
-    ResumeWithoutHolders,
+    ResumeWithoutWitnesses,
     ResumeAfterAnyCancellation,
-    HolderForgetsItsDecision,
-    FinalizationNamesNoEscrow,
+    WitnessForgetsItsDecision,
+    FinalizationNamesNoStatement,
+    SevenCancellations,
     FiveFinalizationsWithoutRemoval,
     FiveStatementsWithoutRemoval,
     CountMemberTwice,
     StatementOmitsCertificate,
     NoGraceAfterResuming,
-    GraceOnlyIfStatementIsMerged,
-    GraceOnlyIfSealShowsSuspension,
+    NoGraceAtNewcomers,
+    NoGraceAtStayingMembers,
 }
 
 /// The steps that a check explores. All of them together have too many states for a quick test.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Scenario {
-    /// A write, and 2 escrows with different holders or at different times.
+    /// A write, and 2 open statements of each member, with different witnesses.
     Write,
-    /// A check-in or cancellation, a due release and one escrow. Members skip the grace period.
+    /// A check-in or cancellation, a due release and one open statement. Members skip the grace period.
     CheckIn,
-    /// A deadline that passes at any point, the grace period and one escrow.
+    /// A deadline that passes at any point, the grace period and one open statement.
     Deadline,
 }
 
@@ -63,14 +66,14 @@ pub enum Scenario {
 pub struct EscrowModel {
     pub rule: DealingRule,
     pub scenario: Scenario,
-    /// Among the members, and among the holders of each escrow.
+    /// Among the members, and among the witnesses of each statement.
     pub liar_count: usize,
-    /// Whether the directory may remove any peers, which lowers both thresholds from 7 to 5.
+    /// Whether the directory may remove any peers, which lowers the seals and the finalizations to 5.
     pub has_removals: bool,
     pub defect: Option<EscrowDefect>,
 }
 
-/// What a seal or an escrow's statement shows.
+/// What a seal or a statement shows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Statement {
     has_update: bool,
@@ -81,14 +84,16 @@ struct Statement {
 struct Member {
     current: Statement,
     has_voted: bool,
-    /// Indexed by escrow.
-    statements: [Option<Statement>; MAX_ESCROW_COUNT],
+    /// Tracked only in [`Scenario::Deadline`].
+    has_suspended: bool,
+    /// Sorted.
+    statements: [Option<(Statement, Decision)>; MAX_STATEMENT_COUNT],
 }
 
-/// Only the fewest honest holders that reach a threshold act, since any further one is then
+/// Only the fewest honest witnesses that reach a threshold act, since any further one is then
 /// missing for the other decision.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Escrow {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Decision {
     is_cancelled: bool,
     is_finalized: bool,
 }
@@ -96,7 +101,6 @@ struct Escrow {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     members: Vec<Member>,
-    escrows: [Escrow; MAX_ESCROW_COUNT],
     is_due: bool,
     /// Whether no quorum served at the deadline, and no grace period has passed since.
     is_owner_blocked: bool,
@@ -108,16 +112,16 @@ pub enum Action {
     AcceptUpdate(usize),
     Vote(usize),
     Acknowledge(usize),
-    Deal { index: usize, escrow_index: usize },
-    Cancel(usize),
-    Finalize(usize),
+    Suspend(usize),
+    Cancel { index: usize, statement_index: usize },
+    Finalize { index: usize, statement_index: usize },
     PassDeadline,
     EndGrace,
 }
 
 impl Member {
-    fn has_dealt(&self) -> bool {
-        self.statements.iter().any(Option::is_some)
+    fn iter_decisions(&self) -> impl Iterator<Item = Decision> + Clone {
+        self.statements.into_iter().flatten().map(|(_, decision)| decision)
     }
 }
 
@@ -126,11 +130,11 @@ impl EscrowModel {
         self.defect == Some(defect)
     }
 
-    fn get_escrow_count(&self) -> usize {
-        if self.scenario == Scenario::Write { MAX_ESCROW_COUNT } else { 1 }
+    fn get_statement_count(&self) -> usize {
+        if self.scenario == Scenario::Write { MAX_STATEMENT_COUNT } else { 1 }
     }
 
-    /// Returns the seals that a merge needs, or the holders that a finalization needs.
+    /// Returns the seals that a merge needs.
     fn get_threshold(&self, lowering_defect: Option<EscrowDefect>) -> usize {
         let is_lowered = lowering_defect.is_some_and(|defect| self.has_defect(defect));
         if self.has_removals || is_lowered { THRESHOLD } else { QUORUM }
@@ -140,19 +144,19 @@ impl EscrowModel {
         state.members.iter().filter(|member| predicate(member)).count() + self.liar_count
     }
 
-    fn is_serving(&self, state: &State, member: &Member) -> bool {
-        let mut escrows = state.escrows.iter().zip(member.statements).filter(|it| it.1.is_some());
+    fn is_serving(&self, member: &Member) -> bool {
+        let mut decisions = member.iter_decisions();
         match self.rule {
             DealingRule::Unsealed => true,
             _ if self.has_defect(EscrowDefect::ResumeAfterAnyCancellation) => {
-                !member.has_dealt() || escrows.any(|(escrow, _)| escrow.is_cancelled)
+                decisions.clone().count() == 0 || decisions.any(|it| it.is_cancelled)
             }
-            _ => escrows.all(|(escrow, _)| escrow.is_cancelled),
+            _ => decisions.all(|it| it.is_cancelled),
         }
     }
 
     fn has_serving_quorum(&self, state: &State) -> bool {
-        self.count_with_liars(state, |member| self.is_serving(state, member)) >= QUORUM
+        self.count_with_liars(state, |member| self.is_serving(member)) >= QUORUM
     }
 
     fn is_saved(&self, state: &State) -> bool {
@@ -167,43 +171,48 @@ impl EscrowModel {
         self.count_with_liars(state, |member| member.current.has_certificate) >= QUORUM
     }
 
-    /// Whether enough honest holders exist for both a cancellation and a finalization.
+    /// Whether enough honest witnesses exist for both a cancellation and a finalization.
     fn allows_both_decisions(&self) -> bool {
-        let finalizing_count =
-            self.get_threshold(Some(EscrowDefect::FiveFinalizationsWithoutRemoval));
-        QUORUM + finalizing_count <= SHARE_COUNT + self.liar_count
-            || self.has_defect(EscrowDefect::HolderForgetsItsDecision)
-            || self.has_defect(EscrowDefect::ResumeWithoutHolders)
+        let finalizing_count = FINALIZATION_QUORUM
+            .min(self.get_threshold(Some(EscrowDefect::FiveFinalizationsWithoutRemoval)));
+        let cancelling_count =
+            SHARE_COUNT - 1 - usize::from(self.has_defect(EscrowDefect::SevenCancellations));
+        cancelling_count + finalizing_count <= SHARE_COUNT + self.liar_count
+            || self.has_defect(EscrowDefect::WitnessForgetsItsDecision)
+            || self.has_defect(EscrowDefect::ResumeWithoutWitnesses)
     }
 
-    fn can_cancel(&self, escrow: Escrow) -> bool {
+    fn can_cancel(&self, decision: Decision) -> bool {
         self.rule == DealingRule::Suspended
-            && (!escrow.is_finalized || self.allows_both_decisions())
+            && (!decision.is_finalized || self.allows_both_decisions())
     }
 
     /// Iterates over the statements of `member` that a merge counts as its seal.
-    fn iter_counted_statements(
-        &self,
-        state: &State,
-        member: &Member,
-    ) -> impl Iterator<Item = Statement> {
-        let is_counted = |escrow: &Escrow| match self.rule {
+    fn iter_counted_statements(&self, member: &Member) -> impl Iterator<Item = Statement> {
+        let is_counted = |decision: Decision| match self.rule {
             DealingRule::Unsealed => self.has_defect(EscrowDefect::CountUnsealedStatements),
             DealingRule::Sealed => true,
-            DealingRule::Suspended if self.has_defect(EscrowDefect::FinalizationNamesNoEscrow) => {
-                state.escrows.iter().any(|escrow| escrow.is_finalized)
+            DealingRule::Suspended
+                if self.has_defect(EscrowDefect::FinalizationNamesNoStatement) =>
+            {
+                member.iter_decisions().any(|it| it.is_finalized)
             }
-            DealingRule::Suspended => escrow.is_finalized,
+            DealingRule::Suspended => decision.is_finalized,
         };
-        let statements = state.escrows.iter().zip(member.statements);
-        statements.filter_map(move |(escrow, statement)| statement.filter(|_| is_counted(escrow)))
+        let statements = member.statements.into_iter().flatten();
+        statements
+            .filter_map(move |(statement, decision)| is_counted(decision).then_some(statement))
+    }
+
+    fn count_merged_statements(&self, state: &State) -> usize {
+        self.count_with_liars(state, |member| self.iter_counted_statements(member).count() > 0)
     }
 
     /// Whether a merge can confirm the record without any seal for which `is_shown` holds.
     fn can_merge_without(&self, state: &State, is_shown: fn(Statement) -> bool) -> bool {
         let (mut seal_count, mut statement_count) = (self.liar_count, self.liar_count);
         for member in &state.members {
-            let has_statement = self.iter_counted_statements(state, member).any(|it| !is_shown(it));
+            let has_statement = self.iter_counted_statements(member).any(|it| !is_shown(it));
             let count = usize::from(has_statement) + usize::from(!is_shown(member.current));
             seal_count +=
                 if self.has_defect(EscrowDefect::CountMemberTwice) { count } else { count.min(1) };
@@ -214,29 +223,43 @@ impl EscrowModel {
                 >= self.get_threshold(Some(EscrowDefect::FiveStatementsWithoutRemoval))
     }
 
-    /// A merge starts the grace period unless it has 7 seals of members that never suspended.
+    /// Whether under 3 honest members of the next configuration may start the grace period. Those that
+    /// seal stay, and have seen the stall. The others start it if the merge has a statement.
     fn can_merge_without_grace(&self, state: &State) -> bool {
-        let min_count = match self.defect {
-            Some(EscrowDefect::GraceOnlyIfStatementIsMerged) => 0,
-            Some(EscrowDefect::GraceOnlyIfSealShowsSuspension) => self.get_threshold(None),
-            _ => QUORUM,
-        };
-        self.count_with_liars(state, |member| !member.has_dealt()) >= min_count
+        let (threshold, max_waiting_count) = (self.get_threshold(None), SHARE_COUNT - QUORUM);
+        match self.defect {
+            Some(EscrowDefect::NoGraceAtNewcomers) => {
+                self.count_merged_statements(state) + max_waiting_count >= threshold
+            }
+            Some(EscrowDefect::NoGraceAtStayingMembers) => true,
+            _ => threshold <= self.liar_count + max_waiting_count,
+        }
     }
 
     fn add_member_actions(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
         let member = &state.members[index];
-        let escrow_indexes =
-            (0..self.get_escrow_count()).filter(|&it| member.statements[it].is_none());
-        actions.extend(escrow_indexes.map(|escrow_index| Action::Deal { index, escrow_index }));
-        if !self.is_serving(state, member) {
+        if member.iter_decisions().count() < self.get_statement_count() {
+            actions.push(Action::Suspend(index));
+        }
+        for (statement_index, statement) in member.statements.into_iter().enumerate() {
+            let Some((_, decision)) = statement else { continue };
+            actions.extend(
+                self.can_cancel(decision).then_some(Action::Cancel { index, statement_index }),
+            );
+            if self.rule == DealingRule::Suspended
+                && (!decision.is_cancelled || self.allows_both_decisions())
+            {
+                actions.push(Action::Finalize { index, statement_index });
+            }
+        }
+        if !self.is_serving(member) {
             return;
         }
         let is_frozen = member.has_voted || member.current.has_certificate;
         if !is_frozen && self.scenario != Scenario::Deadline {
             actions.push(Action::AcceptUpdate(index));
         }
-        let awaits_grace = member.has_dealt()
+        let awaits_grace = member.has_suspended
             && !state.has_grace_ended
             && !self.has_defect(EscrowDefect::NoGraceAfterResuming);
         if !is_frozen && !member.current.has_update && state.is_due && !awaits_grace {
@@ -264,14 +287,6 @@ impl Model for EscrowModel {
                 self.add_member_actions(state, index, actions);
             }
         }
-        for (index, &escrow) in state.escrows[..self.get_escrow_count()].iter().enumerate() {
-            actions.extend(self.can_cancel(escrow).then_some(Action::Cancel(index)));
-            if self.rule == DealingRule::Suspended
-                && (!escrow.is_cancelled || self.allows_both_decisions())
-            {
-                actions.push(Action::Finalize(index));
-            }
-        }
         if self.scenario == Scenario::Deadline && !state.is_due {
             actions.push(Action::PassDeadline);
         } else if self.scenario == Scenario::Deadline && self.has_serving_quorum(state) {
@@ -285,19 +300,29 @@ impl Model for EscrowModel {
             Action::AcceptUpdate(index) => state.members[index].current.has_update = true,
             Action::Vote(index) => state.members[index].has_voted = true,
             Action::Acknowledge(index) => state.members[index].current.has_certificate = true,
-            Action::Deal { index, escrow_index } => {
-                let mut statement = state.members[index].current;
+            Action::Suspend(index) => {
+                let member = &mut state.members[index];
+                let mut statement = member.current;
                 statement.has_certificate &=
                     !self.has_defect(EscrowDefect::StatementOmitsCertificate);
-                state.members[index].statements[escrow_index] = Some(statement);
+                member.statements[0] = Some((statement, Decision::default()));
+                member.has_suspended = self.scenario == Scenario::Deadline;
             }
-            Action::Cancel(index) => state.escrows[index].is_cancelled = true,
-            Action::Finalize(index) => state.escrows[index].is_finalized = true,
+            Action::Cancel { index, statement_index } => {
+                let slot = &mut state.members[index].statements[statement_index];
+                slot.as_mut()?.1.is_cancelled = true;
+                // Nothing depends on it any more, and the member can suspend again.
+                slot.take_if(|_| self.defect.is_none() && !self.allows_both_decisions());
+            }
+            Action::Finalize { index, statement_index } => {
+                state.members[index].statements[statement_index].as_mut()?.1.is_finalized = true
+            }
             Action::PassDeadline => {
                 (state.is_due, state.is_owner_blocked) = (true, !self.has_serving_quorum(previous))
             }
             Action::EndGrace => (state.has_grace_ended, state.is_owner_blocked) = (true, false),
         }
+        state.members.iter_mut().for_each(|member| member.statements.sort_unstable());
         state.members.sort_unstable();
         (state != *previous).then_some(state)
     }
@@ -321,23 +346,22 @@ impl Model for EscrowModel {
                 (state.is_due || !is_certified) && !(state.is_owner_blocked && can_fire)
             }),
             Property::<Self>::always(NO_WAIT, |model, state| {
-                let escrows = state.escrows.map(|escrow| Escrow {
-                    is_cancelled: escrow.is_cancelled || model.can_cancel(escrow),
-                    ..escrow
-                });
-                escrows.iter().any(|escrow| escrow.is_finalized)
-                    || model.has_serving_quorum(&State { escrows, ..state.clone() })
+                let mut decisions = state.members.iter().flat_map(Member::iter_decisions);
+                let can_serve = |it: &Member| {
+                    model.is_serving(it) || it.iter_decisions().all(|it| model.can_cancel(it))
+                };
+                decisions.any(|decision| decision.is_finalized)
+                    || model.count_with_liars(state, can_serve) >= QUORUM
             }),
             Property::<Self>::sometimes(CONFIRMS_WITHOUT_MEMBERS, |model, state| {
-                let is_counted = |it: &Member| model.iter_counted_statements(state, it).count() > 0;
-                model.count_with_liars(state, is_counted) >= model.get_threshold(None)
+                model.count_merged_statements(state) >= model.get_threshold(None)
             }),
         ];
-        if self.scenario != Scenario::Write {
+        if self.scenario == Scenario::Deadline {
             let name = "a release is certified after every member has resumed";
             properties.push(Property::<Self>::sometimes(name, |model, state| {
                 let has_resumed =
-                    |member: &Member| member.has_dealt() && model.is_serving(state, member);
+                    |member: &Member| member.has_suspended && model.is_serving(member);
                 model.is_certified(state) && state.members.iter().all(has_resumed)
             }));
         }

@@ -66,17 +66,18 @@ fn each_planted_escrow_defect_breaks_a_promise() {
     use EscrowDefect::*;
     use Scenario::*;
     for (model, scenario, defect, property) in [
-        (FOUR_LIARS, CheckIn, ResumeWithoutHolders, NOT_AFTER_CHECK_IN),
+        (FOUR_LIARS, CheckIn, ResumeWithoutWitnesses, NOT_AFTER_CHECK_IN),
         (FOUR_LIARS, Write, ResumeAfterAnyCancellation, NO_STALE_READ),
-        (FOUR_LIARS, CheckIn, HolderForgetsItsDecision, AT_MOST_ONCE),
-        (FOUR_LIARS, Write, FinalizationNamesNoEscrow, NO_STALE_READ),
+        (FOUR_LIARS, CheckIn, WitnessForgetsItsDecision, AT_MOST_ONCE),
+        (FOUR_LIARS, Write, FinalizationNamesNoStatement, NO_STALE_READ),
+        (FOUR_LIARS, Write, SevenCancellations, NO_STALE_READ),
         (FOUR_LIARS, Write, FiveFinalizationsWithoutRemoval, NO_STALE_READ),
         (FOUR_LIARS, Write, FiveStatementsWithoutRemoval, NO_STALE_READ),
         (FOUR_LIARS, Write, CountMemberTwice, NO_STALE_READ),
         (FOUR_LIARS, CheckIn, StatementOmitsCertificate, AT_MOST_ONCE),
         (FOUR_LIARS, Deadline, NoGraceAfterResuming, NOT_EARLY),
-        (FOUR_LIARS, Deadline, GraceOnlyIfStatementIsMerged, NOT_EARLY),
-        (FIVE_SEALS, Deadline, GraceOnlyIfSealShowsSuspension, NOT_EARLY),
+        (FOUR_LIARS, Deadline, NoGraceAtStayingMembers, NOT_EARLY),
+        (FIVE_SEALS, Deadline, NoGraceAtNewcomers, NOT_EARLY),
     ] {
         assert_violation(EscrowModel { scenario, defect: Some(defect), ..model }, property);
     }

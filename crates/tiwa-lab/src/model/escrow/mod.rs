@@ -1,7 +1,6 @@
-//! Exhaustive model checks of repair without the directory, which is designed but not built.
+//! Exhaustive model checks of repair without the directory, which `docs/escrow.md` describes.
 //!
-//! The members of a shard reshare it to 9 *holders*, who serve nobody. That is an *escrow*. A later
-//! handoff merges it. `journal/repair-without-the-directory.md` has the rules and counterexamples.
+//! `journal/repair-without-the-directory.md` has the counterexamples.
 
 mod answers;
 mod answers_tests;

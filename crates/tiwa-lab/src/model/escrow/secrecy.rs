@@ -1,121 +1,132 @@
-//! What any 4 peers learn from the escrows of one version, if they erase nothing.
+//! What any 4 peers learn from every summand that helpers would send them, if they erase nothing.
 //!
-//! Members return and fall silent at any point, so dealers see different vacancies, and a candidate
-//! gets different indexes. All dealers deal to every list, which only adds knowledge. Five points
-//! of one dealer's polynomial reveal its share, and the same peers have as many of every other.
-//! Holders repeat an escrow by the same rules, so the result holds for their shares too.
+//! Each known value is a linear form in the polynomial's coefficients and the honest pairs' masks,
+//! over a small prime field. The secret is revealed exactly if it is in the span of those forms. The
+//! 4 peers may be members or replicas, and each requests its index from every set of 5 helpers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use stateright::{Model, Property};
 use tiwa_crypto::vss::{SHARE_COUNT, THRESHOLD};
 
-use crate::model::{CheckedModel, assert_properties, assert_violation};
-
-const REVEALS_NOTHING: &str = "no 4 peers know 5 points of one polynomial";
-/// The members with an index below this can be silent.
-const UNSTABLE_COUNT: usize = 4;
-const VACANCY_COUNT: usize = 3;
-/// Peers 0 to 8 are the members, and the others are candidates in the order of their ranks.
-const PEER_COUNT: usize = SHARE_COUNT + 4;
-const MAX_LIST_COUNT: usize = 2;
+const MODULUS: i64 = 65_537;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum SecrecyDefect {
-    /// A dealer answers every list from the same cached polynomial.
-    ReusePolynomial,
-    /// A dealer compares peer IDs, and the last candidate is a member that has joined again.
-    AcceptRepeatedIdentity,
+    /// Candidates fill the vacancies in the order of their ranks, so one can get 2 indexes.
+    IndexDependsOnVacancies,
+    /// A replica signs the other helpers' keys with further identities of its own.
+    AcceptKeysOfAnyPeer,
+    MaskOmitsHelperSet,
+    MaskOmitsRecoveredIndex,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct SecrecyModel {
+/// Masks come first, so elimination leaves the forms without one for the coefficients.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Variable {
+    Mask { helper_mask: u16, recovered_index: i64, pair: (i64, i64) },
+    Coefficient(u32),
+}
+
+type LinearForm = BTreeMap<Variable, i64>;
+
+/// A basis in echelon form, by each form's first variable.
+#[derive(Default)]
+struct Span(BTreeMap<Variable, LinearForm>);
+
+impl Span {
+    /// Returns whether `form` was already in the span.
+    fn insert_form(&mut self, mut form: LinearForm) -> bool {
+        loop {
+            form.retain(|_, factor| *factor % MODULUS != 0);
+            let Some((&variable, &factor)) = form.first_key_value() else { return true };
+            let Some(pivot) = self.0.get(&variable) else {
+                return self.0.insert(variable, form).is_some();
+            };
+            form.values_mut().for_each(|value| *value = *value * pivot[&variable] % MODULUS);
+            for (&other, value) in pivot {
+                *form.entry(other).or_default() -= value * factor % MODULUS;
+            }
+        }
+    }
+}
+
+fn iter_indexes(mask: u16) -> impl Iterator<Item = i64> + Clone {
+    (0..SHARE_COUNT as i64).filter(move |index| mask >> index & 1 == 1)
+}
+
+fn iter_masks(index_count: usize) -> impl Iterator<Item = u16> {
+    (0u16..1 << SHARE_COUNT).filter(move |mask| mask.count_ones() as usize == index_count)
+}
+
+fn build_share(index: i64, weight: i64) -> LinearForm {
+    let degrees = 0..THRESHOLD as u32;
+    degrees.map(|it| (Variable::Coefficient(it), (index + 1).pow(it) * weight % MODULUS)).collect()
+}
+
+/// Returns the summand of `index`, times 8!, without the masks that it shares with `known_mask`.
+fn build_summand(
+    (index, helper_mask, recovered_index): (i64, u16, i64),
+    known_mask: u16,
     defect: Option<SecrecyDefect>,
-}
-
-/// The peer at each index.
-type HolderList = [usize; SHARE_COUNT];
-
-impl SecrecyModel {
-    /// Survivors keep their indexes, and the candidates that answer fill the vacancies in order.
-    fn build_list(&self, silent_mask: u32, silent_candidate: usize) -> Option<HolderList> {
-        let get_identity = |peer| if peer == PEER_COUNT - 1 { SHARE_COUNT - 1 } else { peer };
-        let mut candidates = (SHARE_COUNT..PEER_COUNT).filter(|&peer| peer != silent_candidate);
-        let list: HolderList = std::array::from_fn(|index| match silent_mask >> index & 1 {
-            1 => get_identity(candidates.next().expect("each vacancy has a candidate")),
-            _ => index,
-        });
-        let is_distinct = BTreeSet::from(list).len() == SHARE_COUNT;
-        (is_distinct || self.defect == Some(SecrecyDefect::AcceptRepeatedIdentity)).then_some(list)
-    }
-
-    /// Returns the most points of one polynomial of an honest dealer that `coalition_mask` has.
-    fn count_known_points(&self, lists: &BTreeSet<HolderList>, coalition_mask: u32) -> u32 {
-        let get_index_mask = |list: &HolderList| {
-            let indexes = (0..SHARE_COUNT).filter(|&index| coalition_mask >> list[index] & 1 == 1);
-            indexes.fold(0u32, |mask, index| mask | 1 << index)
+) -> LinearForm {
+    let others = iter_indexes(helper_mask).filter(|&other| other != index);
+    let numerator: i64 = others.clone().map(|other| recovered_index - other).product();
+    let denominator: i64 = others.clone().map(|other| index - other).product();
+    let mut form = build_share(index, 40_320 * numerator / denominator % MODULUS);
+    for other in others.filter(|other| known_mask >> other & 1 == 0) {
+        let variable = Variable::Mask {
+            helper_mask: if defect == Some(SecrecyDefect::MaskOmitsHelperSet) {
+                0
+            } else {
+                helper_mask
+            },
+            recovered_index: match defect {
+                Some(SecrecyDefect::MaskOmitsRecoveredIndex) => 0,
+                _ => recovered_index,
+            },
+            pair: (index.min(other), index.max(other)),
         };
-        let masks = lists.iter().map(get_index_mask);
-        match self.defect {
-            Some(SecrecyDefect::ReusePolynomial) => masks.fold(0, |all, it| all | it).count_ones(),
-            _ => masks.map(u32::count_ones).max().unwrap_or(0),
-        }
+        form.insert(variable, (other - index).signum());
     }
-
-    fn count_most_known_points(&self, lists: &BTreeSet<HolderList>) -> usize {
-        let coalitions =
-            (0u32..1 << PEER_COUNT).filter(|it| it.count_ones() as usize == THRESHOLD - 1);
-        coalitions.map(|mask| self.count_known_points(lists, mask)).max().unwrap_or(0) as usize
-    }
+    form
 }
 
-impl Model for SecrecyModel {
-    /// The lists to which the members have dealt.
-    type State = BTreeSet<HolderList>;
-    type Action = HolderList;
-
-    fn init_states(&self) -> Vec<Self::State> {
-        vec![BTreeSet::new()]
-    }
-
-    fn actions(&self, lists: &Self::State, actions: &mut Vec<HolderList>) {
-        let is_possible = |mask: &u32| {
-            lists.len() < MAX_LIST_COUNT && mask.count_ones() as usize <= VACANCY_COUNT
+fn is_secret_revealed(defect: Option<SecrecyDefect>) -> bool {
+    let index_count =
+        THRESHOLD - usize::from(defect != Some(SecrecyDefect::IndexDependsOnVacancies));
+    iter_masks(index_count).any(|coalition_mask| {
+        let mut span = Span::default();
+        let known_mask = match defect {
+            Some(SecrecyDefect::AcceptKeysOfAnyPeer) => u16::MAX,
+            _ => coalition_mask,
         };
-        for silent_mask in (1..1 << UNSTABLE_COUNT).filter(is_possible) {
-            let candidates = SHARE_COUNT..PEER_COUNT;
-            actions.extend(candidates.filter_map(|silent| self.build_list(silent_mask, silent)));
+        for recovered_index in iter_indexes(coalition_mask) {
+            for helper_mask in iter_masks(THRESHOLD).filter(|it| it >> recovered_index & 1 == 0) {
+                for index in iter_indexes(helper_mask) {
+                    let summand = (index, helper_mask, recovered_index);
+                    span.insert_form(match coalition_mask >> index & 1 {
+                        1 => build_share(index, 1),
+                        _ => build_summand(summand, known_mask, defect),
+                    });
+                }
+            }
         }
-    }
-
-    fn next_state(&self, previous: &Self::State, list: HolderList) -> Option<Self::State> {
-        let mut lists = previous.clone();
-        lists.insert(list).then_some(lists)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::<Self>::always(REVEALS_NOTHING, |model, lists| {
-                model.count_most_known_points(lists) < THRESHOLD
-            }),
-            Property::<Self>::sometimes("a candidate has 2 indexes", |_, lists| {
-                let find_index = |list: &HolderList| list.iter().position(|&it| it == SHARE_COUNT);
-                BTreeSet::from_iter(lists.iter().filter_map(find_index)).len() > 1
-            }),
-        ]
-    }
-}
-
-impl CheckedModel for SecrecyModel {}
-
-#[test]
-fn four_peers_learn_nothing_from_escrows() {
-    assert_properties(SecrecyModel { defect: None });
+        assert!(iter_indexes(coalition_mask).all(|it| span.insert_form(build_share(it, 1))));
+        span.insert_form([(Variable::Coefficient(0), 1)].into())
+    })
 }
 
 #[test]
-fn each_planted_secrecy_defect_reveals_a_share() {
-    for defect in [SecrecyDefect::ReusePolynomial, SecrecyDefect::AcceptRepeatedIdentity] {
-        assert_violation(SecrecyModel { defect: Some(defect) }, REVEALS_NOTHING);
+fn four_peers_learn_nothing_from_every_summand() {
+    assert!(!is_secret_revealed(None));
+}
+
+#[test]
+fn each_planted_secrecy_defect_reveals_the_secret() {
+    use SecrecyDefect::*;
+    for defect in
+        [IndexDependsOnVacancies, AcceptKeysOfAnyPeer, MaskOmitsHelperSet, MaskOmitsRecoveredIndex]
+    {
+        assert!(is_secret_revealed(Some(defect)), "{defect:?}");
     }
 }

@@ -18,7 +18,7 @@ pub use circuit::{
 pub use collector::{ProbeCollector, ProbeLog};
 pub use machine::MachineTotals;
 pub use operation::{OperationSteps, StepRecorder};
-pub use peer::{LINK_THREAD_NAME, PeerSettings, enable_probes, start_probes};
+pub use peer::{LINK_THREAD_NAME, PeerSettings, enable_probes, get_no_escrow_path, start_probes};
 use serde::{Deserialize, Serialize};
 use tiwa_protocol::directory::PeerClass;
 

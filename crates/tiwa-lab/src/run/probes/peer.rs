@@ -78,6 +78,11 @@ pub(super) fn get_log_path(config_path: &Path) -> PathBuf {
     get_probe_path(config_path, "log")
 }
 
+/// Returns the file whose existence switches off the escrow in the cluster of `config_path`.
+pub fn get_no_escrow_path(config_path: &Path) -> PathBuf {
+    get_log_path(config_path).with_file_name("no-escrow")
+}
+
 fn get_relay_list_path(config_path: &Path) -> PathBuf {
     get_log_path(config_path).with_file_name("relays")
 }
@@ -103,6 +108,9 @@ pub fn start_probes(config_path: &Path, observer: CircuitObserver) -> CircuitObs
     let Ok(log) = File::options().create(true).append(true).open(get_log_path(config_path)) else {
         return observer;
     };
+    if get_no_escrow_path(config_path).exists() {
+        tiwa_peer::disable_escrow();
+    }
     probe::install_sink(&*SINK);
     NEXT_OBSERVER.get_or_init(|| observer);
     let config_path = config_path.to_owned();

@@ -113,6 +113,45 @@ fn false_report_of_a_complete_copy_seals_nothing_and_delays_a_repair_by_under_10
 }
 
 #[test]
+fn false_reports_of_a_complete_copy_delay_another_join_by_under_10_s() {
+    let measure_join = |has_claims: bool| {
+        let mut cluster = add_newcomer(1);
+        let (member_index, liar, _) = find_join(&cluster);
+        cluster.set_misbehavior(&[liar], Some(Misbehavior::Scripted));
+        let find_other_join = |cluster: &Cluster| {
+            let joins = Placement::compute(&cluster.directory, SHARD, &[]).joins;
+            joins.values().map(|seat| seat.peer_id).find(|&peer_id| peer_id != liar)
+        };
+        while find_other_join(&cluster).is_none() {
+            cluster.add_peer();
+            let added = cluster.list_peer_ids().pop().unwrap();
+            assert!(
+                cluster
+                    .run_until(Duration::from_secs(4), |it| it.directory.get_peer(added).is_some())
+            );
+        }
+        let (newcomer, started_at) = (find_other_join(&cluster).unwrap(), cluster.scheduler.now());
+        let placement = Placement::compute(&cluster.directory, SHARD, &[]);
+        assert_eq!(placement.find_join_index(liar), Some(member_index));
+        assert!((0..1500).any(|_| {
+            if has_claims {
+                let claim = Message::CopyComplete { member_index, incarnation: 1 };
+                send_to_members(&mut cluster, liar, &Selection::default(), claim);
+            }
+            cluster.run_until(Duration::from_millis(200), |it| list_members(it).contains(&newcomer))
+        }));
+        assert!(!list_members(&cluster).contains(&liar));
+        assert_eq!(cluster.report.failures, []);
+        cluster.scheduler.now().duration_since(started_at)
+    };
+    let [without_claims, with_claims] = [false, true].map(measure_join);
+    assert!(
+        with_claims < without_claims + Duration::from_secs(10),
+        "{with_claims:?}, {without_claims:?}"
+    );
+}
+
+#[test]
 fn newcomer_that_never_signs_displaces_no_member_and_is_tried_ever_more_rarely() {
     let mut cluster = add_newcomer(1);
     let (members, (_, newcomer, _)) = (list_members(&cluster), find_join(&cluster));
@@ -142,7 +181,7 @@ fn displaced_member_cannot_keep_its_seat_by_coordinating() {
     cluster.run_for(Duration::from_secs(1));
     let mut request_dealings = |selection: Selection| {
         let target = selection.build_target(&Placement::compute(&cluster.directory, SHARD, &[]));
-        send_to_members(&mut cluster, liar, &selection, Message::Prepare);
+        send_to_members(&mut cluster, liar, &selection, Message::Prepare(Default::default()));
         cluster.run_for(Duration::from_millis(500));
         let offers = cluster.intercepted.drain(..).filter_map(|(from, message)| match message {
             Message::Offer(offer) => Some((target.find_member_index(from)?, offer)),

@@ -44,6 +44,9 @@ mod scenarios;
 mod sealed_read_tests;
 #[cfg(test)]
 mod slow_join_tests;
+mod stall_scripts;
+#[cfg(test)]
+mod stall_tests;
 #[cfg(test)]
 mod vacancy_tests;
 

@@ -14,8 +14,12 @@ use super::{
     byzantine_scripts,
     cluster::{Cluster, Peer},
     fault_scripts, fragment_scripts, late_signer_scripts, obstruction_scripts,
-    release::{clean_stop_scripts, scripts as release_scripts, splicing},
+    release::{
+        clean_stop_scripts, scripts as release_scripts, splicing,
+        stall_scripts as release_stall_scripts,
+    },
     resource_scripts,
+    stall_scripts::{self, STALL_PEER_COUNT},
 };
 use crate::{
     history::{Action, ReadResult, ReleaseEvent, WriteResult},
@@ -162,6 +166,18 @@ pub enum ChurnScenario {
     WithheldFragments,
     /// As `random-churn`, and half of the reads start in the previous configuration.
     OldViews,
+    /// All 9 members and a replica depart while the directory is stalled.
+    StalledDirectory,
+    /// Five members depart during a stall, 2 lie to their replicas, and a replica deals wrongly.
+    LyingHelpers,
+    /// Members suspend during a stall, resume, fire a release, suspend again and depart.
+    ResumedQuorum,
+    /// Releases fall due during a stall that no member outlasts.
+    EscrowedReleases,
+    /// Members, links and the directory fail and return at random, with releases and 2 liars.
+    RandomReturns,
+    /// Three liars finalize statements that they have cancelled, and the honest witnesses are removed.
+    CancelledStatements,
 }
 
 impl ChurnScenario {
@@ -174,7 +190,17 @@ impl ChurnScenario {
             Self::StagingFull => (1, 170),
             _ => (1, RECORD_COUNT),
         };
-        let mut cluster = Cluster::start(seed, shard_count, record_count);
+        let mut cluster = match self {
+            Self::StalledDirectory
+            | Self::LyingHelpers
+            | Self::ResumedQuorum
+            | Self::EscrowedReleases
+            | Self::RandomReturns
+            | Self::CancelledStatements => {
+                Cluster::start_with_peers(seed, shard_count, record_count, STALL_PEER_COUNT)
+            }
+            _ => Cluster::start(seed, shard_count, record_count),
+        };
         cluster.save_records();
         let script = match self {
             Self::RandomChurn => fault_scripts::apply_random_churn,
@@ -245,6 +271,12 @@ impl ChurnScenario {
             Self::DeferredCertificates => release_scripts::defer_certificates,
             Self::DelayedRounds => release_scripts::delay_rounds,
             Self::SkewedClocks => release_scripts::skew_clocks,
+            Self::StalledDirectory => stall_scripts::replace_every_member,
+            Self::LyingHelpers => stall_scripts::lie_to_replicas,
+            Self::ResumedQuorum => release_stall_scripts::resume_without_directory,
+            Self::EscrowedReleases => release_stall_scripts::outlast_every_member,
+            Self::RandomReturns => release_stall_scripts::return_at_random,
+            Self::CancelledStatements => release_stall_scripts::finalize_cancelled_statements,
             Self::SplicedFields => splicing::splice_fields,
             Self::WithheldFragments => splicing::withhold_fragments,
         };

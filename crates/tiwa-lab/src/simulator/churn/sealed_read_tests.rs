@@ -12,11 +12,7 @@ use tiwa_protocol::{
     },
 };
 
-use super::{
-    adversary::Misbehavior,
-    byzantine_scripts::SHARD,
-    cluster::{Cluster, Event},
-};
+use super::{adversary::Misbehavior, byzantine_scripts::SHARD, cluster::Cluster};
 use crate::{
     history::{Action, HistoryEntry, ReadResult},
     simulator::{
@@ -178,16 +174,6 @@ impl Fixture {
     }
 }
 
-/// Drops the next `Event::Epoch`, which would schedule all later ones.
-fn stall_directory(cluster: &mut Cluster) {
-    let events = std::iter::from_fn(|| cluster.scheduler.pop_event());
-    let earlier_events: Vec<_> =
-        events.take_while(|event| !matches!(event, Event::Epoch)).collect();
-    for event in earlier_events {
-        cluster.scheduler.schedule_event(Duration::ZERO, event);
-    }
-}
-
 /// Starts a handoff, stalls the directory once `condition` holds, and reads a minute later.
 fn count_refusals_during_stall(condition: fn(&Cluster) -> bool) -> usize {
     let mut cluster = Cluster::start(1, 1, 1);
@@ -195,7 +181,7 @@ fn count_refusals_during_stall(condition: fn(&Cluster) -> bool) -> usize {
     let [member, ..] = cluster.shuffle_members();
     cluster.get_peer(member).restart_process();
     assert!(cluster.run_until(Duration::from_secs(60), condition));
-    stall_directory(&mut cluster);
+    cluster.stall_faults.is_directory_stalled = true;
     cluster.run_for(Duration::from_secs(60));
     assert_eq!(cluster.report.failures, []);
     cluster.read_records()

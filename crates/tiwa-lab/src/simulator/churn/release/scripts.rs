@@ -307,7 +307,7 @@ fn run_race(cluster: &mut Cluster, inject_fault: impl Fn(&mut Cluster)) {
     cluster.run_for(Duration::from_secs(2));
 }
 
-fn start_lying(cluster: &mut Cluster, liars: &[PeerId], strategy: Strategy) {
+pub(super) fn start_lying(cluster: &mut Cluster, liars: &[PeerId], strategy: Strategy) {
     let interceptor = cluster.get_interceptor();
     (interceptor.liars, interceptor.strategy) = (liars.to_vec(), Some(strategy));
 }

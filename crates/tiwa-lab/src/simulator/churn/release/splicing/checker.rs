@@ -115,6 +115,19 @@ impl Cluster {
         versions.iter().filter(|stored| stored.share.is_some()).count()
     }
 
+    /// Lists the indexes of the shares that `peer_id` stores for `configuration`.
+    pub fn list_stored_indexes(
+        &mut self,
+        peer_id: PeerId,
+        configuration: ConfigurationId,
+    ) -> BTreeSet<MemberIndex> {
+        let store = &mut self.get_peer(peer_id).store;
+        let (keys, _) = store.list_configuration(configuration);
+        let states = keys.iter().filter_map(|key| load_stored_state(store, key));
+        let versions = states.flat_map(|state| state.versions);
+        versions.filter(|stored| stored.share.is_some()).map(|stored| stored.member_index).collect()
+    }
+
     /// Reports each secret and envelope of an unfired honest version that the faulty party has.
     pub fn check_secrecy(&mut self) {
         if self.releases.party.members.is_empty() {
