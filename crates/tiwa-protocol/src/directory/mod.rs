@@ -104,5 +104,5 @@ pub use trust::AuthorityProof;
 pub use validation::{EntryError, MAX_ENTRY_AGE_EPOCHS};
 pub use view::{
     MAX_VIEW_REQUEST_COUNT, SNAPSHOT_BYTES_PER_S, ViewBase, ViewDownload, ViewPart, ViewPartError,
-    ViewRequest,
+    ViewRequest, churn_model,
 };

@@ -34,6 +34,7 @@ mod hedge_control;
 mod hop;
 mod link_monitor;
 mod link_rates;
+mod local_circuit;
 mod neighbor_monitor;
 mod observer;
 mod onion_keys;

@@ -1,12 +1,9 @@
-//! A certified log under churn, without consensus. Activations are unsigned, which makes it fast.
+//! A certified log under churn, without consensus, for tests and measurements. Activations are
+//! unsigned, which makes it fast.
 
-use std::{
-    collections::BTreeMap,
-    net::{IpAddr, SocketAddr},
-};
+use std::{collections::BTreeMap, net::SocketAddr};
 
-use rand::{RngExt, SeedableRng, seq::IteratorRandom};
-use rand_chacha::ChaCha8Rng;
+use rand::{CryptoRng, RngExt, seq::IteratorRandom};
 use tiwa_crypto::{onion::OnionPublicKey, secret::Secret, signature::SigningKey};
 
 use crate::{
@@ -20,13 +17,21 @@ const MAX_HANDOFF_S: u64 = 16;
 /// A joiner can win a seat only in the shards that rank it about this high.
 const MAX_SEATED_RANK: u64 = 64;
 
-pub struct ChurnModel {
-    pub rng: ChaCha8Rng,
+/// Draws what a peer announces.
+pub struct Generators<R> {
+    pub generate_address: fn(PeerId, &mut R) -> SocketAddr,
+    pub generate_onion_key: fn(&mut R) -> OnionPublicKey,
+}
+
+pub struct ChurnModel<R> {
+    pub rng: R,
+    generators: Generators<R>,
     pub genesis: SignedGenesis,
     pub directory: Directory,
     /// The probability that an activation skips one member of its target.
     pub skip_probability: f64,
-    peer_keys: Vec<SigningKey>,
+    /// By peer ID.
+    pub peer_keys: Vec<SigningKey>,
     group_keys: Vec<SigningKey>,
     entries: Vec<Entry>,
     /// The Unix time of each due shard's activation.
@@ -34,17 +39,24 @@ pub struct ChurnModel {
     committee_keys: Vec<u64>,
 }
 
-impl ChurnModel {
+impl<R: CryptoRng> ChurnModel<R> {
     /// Starts with an epoch in which every founder is announced.
-    pub fn new(peer_count: usize, shard_count: u32, seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let addresses = Vec::from_iter((0..peer_count).map(|_| generate_address(&mut rng)));
+    pub fn start(
+        peer_count: usize,
+        shard_count: u32,
+        generators: Generators<R>,
+        mut rng: R,
+    ) -> Self {
+        let peer_ids = (0..peer_count as u32).map(PeerId);
+        let addresses =
+            Vec::from_iter(peer_ids.map(|id| (generators.generate_address)(id, &mut rng)));
         let network = generate_local_network(&addresses, LinkRate::default(), &mut rng);
         let group_keys = Vec::from_iter(network.group_seeds.iter().map(SigningKey::from_secret));
         let genesis = Genesis { shard_count, ..network.genesis.genesis }.sign(&group_keys);
         let peer_keys = network.peer_seeds.iter().map(|it| PeerKeys::from_seed(it).identity_key);
         let mut model = Self {
             rng,
+            generators,
             directory: genesis.verify().unwrap(),
             genesis,
             skip_probability: 0.0,
@@ -61,8 +73,8 @@ impl ChurnModel {
 
     /// Starts a new incarnation of `peer_id`.
     pub fn announce_peer(&mut self, peer_id: PeerId, credential: Option<Credential>) {
-        let (onion_key, address) =
-            (OnionPublicKey(self.rng.random()), generate_address(&mut self.rng));
+        let onion_key = (self.generators.generate_onion_key)(&mut self.rng);
+        let address = (self.generators.generate_address)(peer_id, &mut self.rng);
         self.add_statement(peer_id, StatementKind::Announce { onion_key, address, credential });
     }
 
@@ -98,23 +110,28 @@ impl ChurnModel {
         self.announce_peer(PeerId(self.peer_keys.len() as u32 - 1), Some(credential));
     }
 
-    /// Runs one second, in which each peer departs with `departures_per_hour` and rotates its onion key
-    /// once in 55 minutes.
     pub fn run_second(&mut self, departures_per_hour: f64) {
-        let peer_count = self.directory.iter_unremoved_peers().count() as f64;
+        self.run_epoch(1000, departures_per_hour)
+    }
+
+    /// Runs an epoch, in which each peer departs with `departures_per_hour` and rotates its onion key
+    /// once in 55 minutes.
+    pub fn run_epoch(&mut self, duration_ms: u64, departures_per_hour: f64) {
+        let peer_time_s =
+            self.directory.iter_unremoved_peers().count() as f64 * (duration_ms as f64 / 1000.0);
         let [departure_count, rotation_count] = [departures_per_hour / 3600.0, 1.0 / 3300.0]
-            .map(|rate| (rate * peer_count + self.rng.random::<f64>()) as usize);
+            .map(|rate| (rate * peer_time_s + self.rng.random::<f64>()) as usize);
         let peer_ids = self.draw_active_peers(departure_count + rotation_count);
         for (index, peer_id) in peer_ids.into_iter().enumerate() {
             if index < departure_count {
                 self.silence_peer(peer_id);
                 self.add_successor(peer_id);
             } else {
-                let onion_key = OnionPublicKey(self.rng.random());
+                let onion_key = (self.generators.generate_onion_key)(&mut self.rng);
                 self.add_statement(peer_id, StatementKind::RotateOnionKey(onion_key));
             }
         }
-        self.advance_epoch(1000);
+        self.advance_epoch(duration_ms);
     }
 
     /// Includes the valid queued entries and the activations that are due, and certifies the epoch.
@@ -173,13 +190,4 @@ impl ChurnModel {
             }
         }
     }
-}
-
-/// A tenth of the addresses are IPv6, and a fifth have a random port.
-fn generate_address(rng: &mut ChaCha8Rng) -> SocketAddr {
-    let ip_address = match rng.random_bool(0.1) {
-        true => IpAddr::from(rng.random::<[u8; 16]>()),
-        false => IpAddr::from(rng.random::<[u8; 4]>()),
-    };
-    SocketAddr::new(ip_address, if rng.random_bool(0.2) { rng.random() } else { 7400 })
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use tiwa_crypto::encoding::encode;
 
 use super::{
@@ -44,7 +45,7 @@ fn read_resident_kib() -> usize {
 }
 
 /// Returns a network in which 95% of the founders have left, with the configuration numbers of 30 days.
-fn create_aged_network() -> ChurnModel {
+fn create_aged_network() -> ChurnModel<ChaCha8Rng> {
     let mut model = ChurnModel::new(PEER_COUNT, SHARD_COUNT, 1);
     for _ in 0..200 {
         for peer_id in model.draw_active_peers(60) {

@@ -4,8 +4,8 @@
 //! computes a committee from the peers' placement seeds, the shard's certified *summary* and, for the
 //! few shards that have one, a certified *exception*. See `journal/compact-view.md`.
 
-#[cfg(test)]
-mod churn_model;
+#[doc(hidden)]
+pub mod churn_model;
 mod column;
 mod committees;
 mod download;

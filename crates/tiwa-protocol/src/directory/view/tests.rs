@@ -1,11 +1,34 @@
-use rand::RngExt;
-use tiwa_crypto::{encoding::encode, keys::RecordId};
+use std::net::{IpAddr, SocketAddr};
 
-use super::{churn_model::ChurnModel, *};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tiwa_crypto::{encoding::encode, keys::RecordId, onion::OnionPublicKey};
+
+use super::{
+    churn_model::{ChurnModel, Generators},
+    *,
+};
 use crate::{
     directory::{extension::TableId, *},
     placement::{ShardId, compute_shard, get_shard},
 };
+
+impl ChurnModel<ChaCha8Rng> {
+    pub(crate) fn new(peer_count: usize, shard_count: u32, seed: u64) -> Self {
+        let generate_onion_key = |rng: &mut ChaCha8Rng| OnionPublicKey(rng.random());
+        let generators = Generators { generate_address, generate_onion_key };
+        Self::start(peer_count, shard_count, generators, ChaCha8Rng::seed_from_u64(seed))
+    }
+}
+
+/// A tenth of the addresses are IPv6, and a fifth have a random port.
+fn generate_address(_: PeerId, rng: &mut ChaCha8Rng) -> SocketAddr {
+    let ip_address = match rng.random_bool(0.1) {
+        true => IpAddr::from(rng.random::<[u8; 16]>()),
+        false => IpAddr::from(rng.random::<[u8; 4]>()),
+    };
+    SocketAddr::new(ip_address, if rng.random_bool(0.2) { rng.random() } else { 7400 })
+}
 
 /// Passes `parts` through their encoding.
 pub fn receive_parts(download: &mut ViewDownload, parts: &[ViewPart]) {
@@ -140,7 +163,7 @@ fn update_that_is_interrupted_after_every_third_part_resumes_at_later_epochs() {
 fn proofs_of_authority_sets_resume_after_every_part() {
     let mut model = ChurnModel::new(40, 4, 12);
     let (client, mut download) = (model.genesis.verify_compact().unwrap(), ViewDownload::default());
-    let replace_authority = |model: &mut ChurnModel| {
+    let replace_authority = |model: &mut ChurnModel<_>| {
         let &peer_id = model.directory.get_authorities().members.keys().next().unwrap();
         model.silence_peer(peer_id);
         model.add_successor(peer_id);
