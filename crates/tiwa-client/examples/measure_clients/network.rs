@@ -235,7 +235,11 @@ async fn start_listeners(
             let (acceptor, events) = (acceptor.clone(), events.clone());
             tokio::select! {
                 Ok((stream, _)) = listener.accept() => {
-                    tokio::spawn(async move { serve_link(acceptor.accept(stream).await.ok()?, events).await })
+                    tokio::spawn(async move {
+                        // Lets QUIC win the race, although its datagrams wait for a tick.
+                        sleep(3 * TICK).await;
+                        serve_link(acceptor.accept(stream).await.ok()?, events).await
+                    })
                 }
                 Some(attempt) = quic_acceptor.receive_attempt() => {
                     tokio::spawn(async move { serve_link(attempt.accept().await.ok()?, events).await })

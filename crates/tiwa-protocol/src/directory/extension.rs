@@ -84,6 +84,8 @@ pub(super) enum TableId {
     RevokedCodes,
     /// Keyed by the ID of a listed or former peer.
     JoinCodes,
+    /// Keyed by shard. A compact directory holds its rows with the summaries.
+    SkipMasks,
 }
 
 /// One variant for each [`TableId`].
@@ -120,6 +122,7 @@ pub(super) enum ExtensionRow {
     Delegates { list_count: u64, group_key: VerifyingKey, keys: Vec<VerifyingKey> },
     RevokedCode(RevokedCode),
     JoinCode(CodeId),
+    SkipMask(u16),
 }
 
 /// The changed tables.

@@ -424,7 +424,7 @@ impl Directory {
     /// Makes the directory compact. The caller then sets `shards_hash`.
     pub(super) fn discard_shard_table(&mut self) {
         if !self.is_compact() {
-            self.get_summaries();
+            self.move_masks_to_summaries();
             (self.shards, self.seat_counts) = Default::default();
             self.shards_hash = Some(Digest::default());
         }
@@ -477,7 +477,7 @@ impl Directory {
     pub(super) fn list_public_hashes(&self) -> PublicHashes {
         let mut extensions = self.extensions.list_hashes();
         if self.has_rules_v5() {
-            extensions.push((TableId::ShardSummaries, self.get_summaries().compute_hash()));
+            self.add_summary_hashes(&mut extensions);
         }
         PublicHashes {
             authorities: self.authorities.compute_hash(),

@@ -33,7 +33,7 @@ use crate::placement::ShardId;
 pub const MAX_SYNC_RESPONSE_BYTES: usize = 64 << 20;
 
 const FORMAT_VERSION: u8 = 2;
-/// Format 2, followed by the hash of the shard table and the shards' summaries.
+/// Format 2, followed by the hash of the shard table and the shards' summaries and masks.
 const COMPACT_FORMAT_VERSION: u8 = 3;
 const BRIDGE_TABLES: [TableId; 2] = [TableId::Checkpoints, TableId::Recoveries];
 
@@ -186,8 +186,10 @@ impl Directory {
     /// Encodes the directory for a client's cache or a peer's disk.
     pub fn to_bytes(&self) -> Vec<u8> {
         let Some(shards_hash) = self.shards_hash else { return encode_stored(self) };
-        let summaries = RowBatch::pack_summaries(&Vec::from_iter(self.get_summaries().iter()));
-        add_checksum(COMPACT_FORMAT_VERSION, &encode(&(self, shards_hash, summaries)))
+        add_checksum(
+            COMPACT_FORMAT_VERSION,
+            &encode(&(self, shards_hash, RowBatch::pack_arrays(self))),
+        )
     }
 
     /// Decodes the output of [`Directory::to_bytes`]. The checksum detects damage, not forgery, so
@@ -197,10 +199,11 @@ impl Directory {
             return decode_stored(bytes);
         }
         let decode_compact = |body| {
-            let (mut directory, shards_hash, summaries): (Self, _, RowBatch) = decode(body).ok()?;
+            let (mut directory, shards_hash, arrays): (Self, _, [RowBatch; 2]) =
+                decode(body).ok()?;
             directory.discard_shard_table();
             directory.shards_hash = Some(shards_hash);
-            summaries.insert_rows(&mut directory).map(|()| directory)
+            arrays.iter().try_for_each(|it| it.insert_rows(&mut directory)).map(|()| directory)
         };
         decode_compact(verify_checksum(bytes)?.1).ok_or(DirectoryFormatError::Damaged)
     }

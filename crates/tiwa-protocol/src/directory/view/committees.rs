@@ -1,23 +1,21 @@
 //! Describes each committee by how it differs from the one that rendezvous hashing computes.
 //!
 //! The *ranked* peers are those that hold a seat. Unlike the candidates of placement, they include
-//! every member, and they do not change when peers fall silent or return. A shard's *exception* lists
-//! either the ranked peers that the computation must skip or, if it has 9 entries, the members.
+//! every member, and they do not change when peers fall silent or return. A shard's [`SkipMask`] names
+//! the ranked peers that the computation must skip. If no mask can, its *exception* lists the members.
 
 use std::collections::BTreeSet;
 
-use tiwa_crypto::vss::SHARE_COUNT;
+use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
 
+use super::{shard_array::ShardArray, skip_mask::SkipMask};
 use crate::{
     directory::{
-        Directory, PeerId,
+        Directory, PeerId, PeerStatus,
         extension::{ExtensionRow, TableId},
         state::ShardRow,
     },
-    placement::{
-        Candidate, MAX_SEATS_PER_GROUP, ShardId, compute_score, derive_committee_key,
-        select_committee,
-    },
+    placement::{Candidate, ShardId, compute_score, derive_committee_key},
 };
 
 /// A table of lost configurations is pruned once under one in this many of its rows is active.
@@ -29,23 +27,20 @@ impl Directory {
         &self,
         shard: ShardId,
     ) -> Option<(u64, [PeerId; SHARE_COUNT])> {
-        let select_members = |candidates: &[Candidate], skipped: &[PeerId]| {
-            let candidates = candidates.iter().filter(|peer| !skipped.contains(&peer.peer_id));
-            let committee: [Candidate; SHARE_COUNT] =
-                select_committee(shard, candidates.copied()).try_into().ok()?;
-            Some(committee.map(|member| member.peer_id))
+        let select_members = |mask: SkipMask, candidates| {
+            mask.select_members(shard, candidates, |peer_id| self.is_peer_departing(peer_id))
         };
         if self.epoch() == 0 {
-            let members = select_members(self.get_candidates(), &[]);
+            let members = select_members(SkipMask::default(), self.get_candidates());
             return Some((0, members.filter(|_| shard.0 < self.shard_count())?));
         }
-        let (summary, exception) = (self.get_summaries().get(shard)?, self.get_exception(shard));
-        let members = (exception.try_into().ok())
-            .or_else(|| select_members(self.get_ranked_peers(), exception))?;
+        let summary = self.get_summaries().get(shard)?;
+        let members = (self.get_exception(shard).try_into().ok())
+            .or_else(|| select_members(self.get_skip_mask(shard), self.get_ranked_peers()))?;
         Some((summary.number, summary.arrange_members(members)))
     }
 
-    /// Updates the seatless peers and the exceptions of an epoch that follows `previous`.
+    /// Updates the seatless peers, the masks and the exceptions of an epoch that follows `previous`.
     pub(in crate::directory) fn describe_committees(&mut self, previous: &Self) {
         if !self.has_rules_v5() {
             return;
@@ -62,26 +57,55 @@ impl Directory {
             // The genesis has computed these committees, and doing so again would take half a second.
             shards.clear();
         }
-        for shard in shards {
-            let exception = self.compute_exception(shard, &ranked_peers);
-            if exception.is_empty() {
-                self.extensions.remove_row(
-                    TableId::CommitteeExceptions,
-                    shard.0,
-                    self.header.number,
-                );
-            } else if exception != self.get_exception(shard) {
-                let row = ExtensionRow::CommitteeException(exception);
-                self.insert_extension_row(TableId::CommitteeExceptions, shard.0, row);
-            }
-        }
+        shards.into_iter().for_each(|shard| self.describe_committee(shard, &ranked_peers));
         self.prune_lost_configurations(TableId::RolledBackShards, Self::is_rolled_back);
         self.prune_lost_configurations(TableId::RestoredShards, Self::is_restored);
     }
 
     pub(super) fn get_exception(&self, shard: ShardId) -> &[PeerId] {
-        let row = self.extensions.get_row(TableId::CommitteeExceptions, shard.0);
-        row.map_or(&[], read_exception)
+        match self.extensions.get_row(TableId::CommitteeExceptions, shard.0) {
+            Some(ExtensionRow::CommitteeException(peer_ids)) => peer_ids,
+            _ => &[],
+        }
+    }
+
+    pub(super) fn get_skip_mask(&self, shard: ShardId) -> SkipMask {
+        match self.is_compact() {
+            true => SkipMask(u16::from_le_bytes(self.get_summaries().skip_masks.get(shard.0))),
+            false => self
+                .extensions
+                .get_row(TableId::SkipMasks, shard.0)
+                .map(read_mask)
+                .unwrap_or_default(),
+        }
+    }
+
+    /// Returns the masks as a compact directory holds them.
+    pub(super) fn collect_skip_masks(&self) -> ShardArray<2> {
+        let mut masks = self.get_summaries().skip_masks.clone();
+        let rows = self.extensions.iter_rows(TableId::SkipMasks).filter(|_| !self.is_compact());
+        masks.set_elements(rows.map(|(key, row)| (key, read_mask(row).0.to_le_bytes())));
+        masks
+    }
+
+    /// Replaces the hash of a peer's table of masks in `hashes` with the hashes of a client's arrays.
+    pub(in crate::directory) fn add_summary_hashes(&self, hashes: &mut Vec<(TableId, Digest)>) {
+        hashes.retain(|&(table_id, _)| table_id != TableId::SkipMasks || self.is_compact());
+        hashes.push((TableId::ShardSummaries, self.get_summaries().compute_hash()));
+        hashes.push((TableId::SkipMasks, self.collect_skip_masks().compute_hash()));
+    }
+
+    /// Moves the masks into the summaries, before the directory becomes compact.
+    pub(in crate::directory) fn move_masks_to_summaries(&mut self) {
+        let masks = self.collect_skip_masks();
+        masks.iter().for_each(|(key, _)| self.extensions.remove_row(TableId::SkipMasks, key, 0));
+        self.summaries.get_mut().expect("collecting has built the summaries").skip_masks = masks;
+    }
+
+    /// Whether placement replaces the peer in all its seats.
+    fn is_peer_departing(&self, peer_id: PeerId) -> bool {
+        self.get_peer(peer_id)
+            .is_none_or(|it| it.status != PeerStatus::Active || it.drain.is_some())
     }
 
     /// Lists the ranked peers in ID order.
@@ -113,57 +137,70 @@ impl Directory {
         self.reset_ranked_peers();
     }
 
-    /// Lists the shards whose exception names a peer that has lost its last seat since `previous`, and
-    /// those in which a peer that has gained its first one ranks above a member.
+    /// Lists the shards whose mask can depend on a peer that has changed since `previous`: one that has
+    /// gained its first seat, has lost its last one, or has begun or ceased to depart.
     fn list_reranked_shards(&self, previous: &Self, ranked_peers: &[Candidate]) -> Vec<ShardId> {
-        let mut shards = Vec::new();
-        let is_unranked = |&peer_id: &PeerId| self.get_seat_count(peer_id) == 0;
-        if previous.iter_peers().any(|(id, _)| is_unranked(&id) && previous.get_seat_count(id) > 0)
-        {
-            let exceptions = self.extensions.iter_rows(TableId::CommitteeExceptions);
-            let obsolete =
-                exceptions.filter(|(_, row)| read_exception(row).iter().any(is_unranked));
-            shards.extend(obsolete.map(|(key, _)| ShardId(key)));
-        }
-        let newcomers = ranked_peers.iter().filter(|it| previous.get_seat_count(it.peer_id) == 0);
-        let seeds: Vec<_> = newcomers.map(|peer| peer.seed).collect();
-        if !seeds.is_empty() {
-            for (shard, row) in self.shards.iter().map(|(key, row)| (ShardId(key), row)) {
-                let key = derive_committee_key(shard);
-                let max_score = compute_max_score(key, row, ranked_peers);
-                if seeds.iter().any(|&seed| compute_score(key, seed) <= max_score) {
-                    shards.push(shard);
-                }
+        let (mut new_seeds, mut former_seeds, mut changed_seeds) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for &Candidate { peer_id, seed, .. } in ranked_peers {
+            if previous.get_seat_count(peer_id) == 0 {
+                new_seeds.push(seed);
+            } else if previous.is_peer_departing(peer_id) != self.is_peer_departing(peer_id) {
+                changed_seeds.push(seed);
             }
         }
+        let former_peers = previous.get_ranked_peers().iter();
+        former_seeds.extend(
+            former_peers.filter(|it| self.get_seat_count(it.peer_id) == 0).map(|it| it.seed),
+        );
+        let mut shards = Vec::new();
+        let mut add_shards = |keys: &mut dyn Iterator<Item = u32>, seeds: &[u64]| {
+            shards.extend(keys.take_while(|_| !seeds.is_empty()).map(ShardId).filter(|&shard| {
+                let key = derive_committee_key(shard);
+                let max_score = compute_max_score(key, self.get_shard_row(shard), ranked_peers);
+                seeds.iter().any(|&seed| compute_score(key, seed) <= max_score)
+            }))
+        };
+        let iter_masks = || self.extensions.iter_rows(TableId::SkipMasks);
+        let described = iter_masks().chain(self.extensions.iter_rows(TableId::CommitteeExceptions));
+        let dependent = iter_masks().filter(|(_, row)| read_mask(row).skips_departing());
+        add_shards(&mut self.shards.iter().map(|(key, _)| key), &new_seeds);
+        add_shards(&mut described.map(|(key, _)| key), &former_seeds);
+        add_shards(&mut dependent.map(|(key, _)| key), &changed_seeds);
         shards
     }
 
-    /// Returns an empty list if the ranking alone gives the members of `shard`.
-    fn compute_exception(&self, shard: ShardId, ranked_peers: &[Candidate]) -> Vec<PeerId> {
-        let row = self.shards.get(shard.0).expect("the caller lists existing shards");
+    fn get_shard_row(&self, shard: ShardId) -> &ShardRow {
+        self.shards.get(shard.0).expect("the caller lists existing shards")
+    }
+
+    /// Gives `shard` a mask or an exception, or neither if the ranking alone gives its members.
+    fn describe_committee(&mut self, shard: ShardId, ranked_peers: &[Candidate]) {
+        let row = self.get_shard_row(shard);
         let (key, members) = (derive_committee_key(shard), row.seats.map(|(peer_id, _)| peer_id));
         let max_score = compute_max_score(key, row, ranked_peers);
         let contenders = ranked_peers.iter().filter(|it| compute_score(key, it.seed) <= max_score);
         let mut contenders: Vec<_> = contenders.copied().collect();
         contenders.sort_by_key(|peer| compute_score(key, peer.seed));
-        let (mut member_groups, mut skipped) = (Vec::new(), Vec::new());
-        for peer in &contenders {
-            if members.contains(&peer.peer_id) {
-                member_groups.push(peer.group);
-            } else if member_groups.iter().filter(|&&group| group == peer.group).count()
-                < MAX_SEATS_PER_GROUP
-            {
-                skipped.push(peer.peer_id);
-            }
+        let is_departing = |peer_id| self.is_peer_departing(peer_id);
+        // The check covers peers with equal scores.
+        let mask = SkipMask::find(&members, &contenders, is_departing).filter(|mask| {
+            let selected = mask.select_members(shard, &contenders, is_departing);
+            selected.is_some_and(|selected| members.iter().all(|id| selected.contains(id)))
+        });
+        let (exception, mask) =
+            (if mask.is_some() { &[][..] } else { &members }, mask.unwrap_or_default());
+        if mask == SkipMask::default() {
+            self.extensions.remove_row(TableId::SkipMasks, shard.0, self.header.number);
+        } else if mask != self.get_skip_mask(shard) {
+            self.insert_extension_row(TableId::SkipMasks, shard.0, ExtensionRow::SkipMask(mask.0));
         }
-        // The check covers committees that break the group limit, which the ranking never gives.
-        let is_sufficient = skipped.len() < SHARE_COUNT && {
-            let unskipped = contenders.into_iter().filter(|peer| !skipped.contains(&peer.peer_id));
-            let committee = select_committee(shard, unskipped);
-            members.iter().all(|&peer_id| committee.iter().any(|peer| peer.peer_id == peer_id))
-        };
-        if is_sufficient { skipped } else { members.to_vec() }
+        if exception.is_empty() {
+            self.extensions.remove_row(TableId::CommitteeExceptions, shard.0, self.header.number);
+        } else if exception != self.get_exception(shard) {
+            let row = ExtensionRow::CommitteeException(exception.to_vec());
+            self.insert_extension_row(TableId::CommitteeExceptions, shard.0, row);
+        }
     }
 
     /// A rollback gives every shard a row in `table_id`, which has no effect after the shard's next
@@ -184,10 +221,10 @@ impl Directory {
     }
 }
 
-fn read_exception(row: &ExtensionRow) -> &[PeerId] {
-    match row {
-        ExtensionRow::CommitteeException(peer_ids) => peer_ids,
-        _ => &[],
+pub(super) fn read_mask(row: &ExtensionRow) -> SkipMask {
+    match *row {
+        ExtensionRow::SkipMask(bits) => SkipMask(bits),
+        _ => SkipMask::default(),
     }
 }
 

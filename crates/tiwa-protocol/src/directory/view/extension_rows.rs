@@ -10,7 +10,7 @@ use crate::directory::{
     relays::EXIT_COUNT,
 };
 
-/// In ascending order. Each needs an arm in [`list_fields`] and in [`build_row`].
+/// In ascending order. Each but the masks needs an arm in [`list_fields`] and in [`build_row`].
 pub(in crate::directory) const PACKED_TABLES: &[TableId] = &[
     TableId::DesignatedPeers,
     TableId::RolledBackShards,
@@ -19,6 +19,7 @@ pub(in crate::directory) const PACKED_TABLES: &[TableId] = &[
     TableId::CommitteeExceptions,
     TableId::LeafExits,
     TableId::JoinCodes,
+    TableId::SkipMasks,
 ];
 const MAX_FIELD_COUNT: usize = SHARE_COUNT;
 

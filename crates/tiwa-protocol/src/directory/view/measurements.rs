@@ -117,7 +117,8 @@ fn print_exceptions(label: &str, directory: &Directory) {
         committee.iter().any(|peer| row.seats.iter().all(|&(id, _)| id != peer.peer_id))
     };
     println!(
-        "{label}: {} exceptions, {} if placement's candidates were ranked, snapshot {} bytes",
+        "{label}: {} masks, {} exceptions, {} if placement's candidates were ranked, snapshot {} bytes",
+        directory.extensions.iter_rows(TableId::SkipMasks).count(),
         directory.extensions.iter_rows(TableId::CommitteeExceptions).count(),
         directory.shards.iter().filter(differs_from_candidates).count(),
         encode(&directory.serve_view(&ViewRequest::default())).len(),

@@ -2,7 +2,7 @@
 //!
 //! A *compact* [`super::Directory`] has the peers and the extension tables, but no shard table. It
 //! computes a committee from the peers' placement seeds, the shard's certified *summary* and, for the
-//! few shards that have one, a certified *exception*. See `journal/compact-view.md`.
+//! shards that have one, a certified *skip mask* or *exception*. See `journal/compact-view.md`.
 
 #[doc(hidden)]
 pub mod churn_model;
@@ -14,6 +14,8 @@ mod extension_rows;
 mod measurements;
 mod peer_rows;
 mod row_batch;
+mod shard_array;
+mod skip_mask;
 mod summary;
 #[cfg(test)]
 mod tests;

@@ -1,14 +1,10 @@
 //! What a client must be told about each shard: its configuration number and its members' indexes.
 
-use std::sync::{Arc, OnceLock};
+use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
 
-use tiwa_crypto::{
-    hash::{Digest, hash_value},
-    vss::SHARE_COUNT,
-};
-
+use super::shard_array::ShardArray;
 use crate::{
-    directory::{PeerId, genesis::MAX_SHARD_COUNT, state::ShardRow},
+    directory::{PeerId, state::ShardRow},
     placement::ShardId,
 };
 
@@ -25,14 +21,13 @@ pub(in crate::directory) struct ShardSummary {
 }
 
 /// The summaries, indexed by shard. A shard has none until its parent has split.
-///
-/// It is one array, because 40 s of updates modify nearly every kilobyte of it. Copying and hashing
-/// it whole then takes less time than doing so in chunks.
 #[derive(Clone, Debug, Default)]
 pub(in crate::directory) struct ShardSummaries {
-    /// Little-endian `number << ORDER_BITS | (order + 1)`, or zero. The last word is not zero.
-    words: Arc<Vec<[u8; 8]>>,
-    hash: OnceLock<Digest>,
+    /// Little-endian `number << ORDER_BITS | (order + 1)`, or zero.
+    words: ShardArray<8>,
+    /// Little-endian. Only a compact directory has them here. A peer needs the epochs of their
+    /// changes, and holds them in a table.
+    pub(super) skip_masks: ShardArray<2>,
 }
 
 impl From<&ShardRow> for ShardSummary {
@@ -61,34 +56,24 @@ impl ShardSummary {
 
 impl ShardSummaries {
     pub fn get(&self, shard: ShardId) -> Option<ShardSummary> {
-        let word = u64::from_le_bytes(*self.words.get(shard.0 as usize)?);
+        let word = u64::from_le_bytes(self.words.get(shard.0));
         let order = (word as u32 % (1 << ORDER_BITS)).checked_sub(1)?;
         Some(ShardSummary { number: word >> ORDER_BITS, order })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, ShardSummary)> {
-        (0..self.words.len() as u32).filter_map(|key| Some((key, self.get(ShardId(key))?)))
+        self.words.iter().filter_map(|(key, _)| Some((key, self.get(ShardId(key))?)))
     }
 
-    /// Ignores shards beyond [`MAX_SHARD_COUNT`], which only a forged update names.
     pub fn insert_rows(&mut self, rows: impl IntoIterator<Item = (u32, ShardSummary)>) {
-        let mut rows = rows.into_iter().filter(|&(key, _)| key < MAX_SHARD_COUNT).peekable();
-        if rows.peek().is_none() {
-            return;
-        }
-        self.hash.take();
-        let words = Arc::make_mut(&mut self.words);
-        for (key, ShardSummary { number, order }) in rows {
-            if words.len() <= key as usize {
-                words.resize(key as usize + 1, [0; 8]);
-            }
-            words[key as usize] = (number << ORDER_BITS | (u64::from(order) + 1)).to_le_bytes();
-        }
+        self.words.set_elements(rows.into_iter().map(|(key, ShardSummary { number, order })| {
+            (key, (number << ORDER_BITS | (u64::from(order) + 1)).to_le_bytes())
+        }));
     }
 
+    /// Omits the skip masks.
     pub fn compute_hash(&self) -> Digest {
-        let bytes = serde_bytes::Bytes::new(self.words.as_flattened());
-        *self.hash.get_or_init(|| hash_value("tiwa/5/shard-summaries", bytes))
+        self.words.compute_hash()
     }
 }
 

@@ -56,7 +56,8 @@ pub fn assert_same_view(client: &Directory, server: &Directory) {
 }
 
 fn count_exceptions(directory: &Directory) -> usize {
-    directory.extensions.iter_rows(TableId::CommitteeExceptions).count()
+    let tables = [TableId::SkipMasks, TableId::CommitteeExceptions];
+    tables.into_iter().flat_map(|table_id| directory.extensions.iter_rows(table_id)).count()
 }
 
 #[test]

@@ -158,16 +158,13 @@ impl ViewPart {
                 insert_batches(&rows.batches, next)?;
                 next.insert_update_rows(update, old_epoch, Scope::Client);
                 next.shards_hash = Some(rows.shards_hash);
-                for key in rows.removed_peers.list_keys(&next.peers)? {
+                for key in rows.removed_peers.list_keys(next.peers.iter().map(|row| row.0))? {
                     next.peers.remove(key, update.header.number);
                 }
                 for (table_id, removals) in
                     rows.removed_extension_rows.iter().take(PACKED_TABLES.len())
                 {
-                    let keys = removals.list_keys(&next.extensions.get_table(*table_id))?;
-                    for key in keys {
-                        next.extensions.remove_row(*table_id, key, update.header.number);
-                    }
+                    removals.remove_extension_rows(next, *table_id)?;
                 }
             }
             Content::Uncompacted(update) => (!next.is_compact())
@@ -210,11 +207,27 @@ impl Removals {
         keys
     }
 
-    fn list_keys<V: Clone + Serialize>(&self, table: &Table<V>) -> Option<Vec<u32>> {
+    fn list_keys(&self, present_keys: impl Iterator<Item = u32>) -> Option<Vec<u32>> {
         let keys = self.get_keys().unpack()?;
-        let iter_others =
-            || table.iter().map(|row| row.0).filter(|it| keys.binary_search(it).is_err());
-        Some(if matches!(self, Self::Keys(_)) { keys } else { iter_others().collect() })
+        Some(match self {
+            Self::Keys(_) => keys,
+            Self::AllExcept(_) => {
+                present_keys.filter(|it| keys.binary_search(it).is_err()).collect()
+            }
+        })
+    }
+
+    fn remove_extension_rows(&self, directory: &mut Directory, table_id: TableId) -> Option<()> {
+        if table_id == TableId::SkipMasks {
+            let masks = &mut directory.summaries.get_mut()?.skip_masks;
+            let keys = self.list_keys(masks.iter().map(|row| row.0))?;
+            masks.set_elements(keys.into_iter().map(|key| (key, [0; 2])));
+        } else {
+            for key in self.list_keys(directory.extensions.iter_rows(table_id).map(|row| row.0))? {
+                directory.extensions.remove_row(table_id, key, directory.header.number);
+            }
+        }
+        Some(())
     }
 }
 
