@@ -105,6 +105,19 @@ impl NetworkView {
         }
     }
 
+    /// Returns a view for another device. Unlike a clone, it shares no epoch, download or delay.
+    pub fn fork(&self) -> Self {
+        let directory = self.directory.copy_compact();
+        Self {
+            topology: Arc::new(Topology::new(&directory)),
+            directory,
+            download: Arc::default(),
+            bootstrap_peers: Arc::new(self.lock_bootstrap_peers().clone().into()),
+            exposure: Exposure::default(),
+            ..self.clone()
+        }
+    }
+
     /// With a `proxy`, clients of this view connect only through that SOCKS5 server.
     pub fn with_proxy(&self, proxy: Option<SocketAddr>) -> Self {
         self.with_proxy_source(Arc::new(proxy))
@@ -206,7 +219,12 @@ impl NetworkView {
             .filter(|proof| is_valid(proof.clone().into()))
             .or_else(|| directory.find_rollback_proof(&self.directory));
         let step_ms = directory.time_ms().wrapping_sub(self.directory.time_ms()).cast_signed();
-        let (age, download) = (self.age.advance(step_ms, received_at), Arc::default());
+        // The genesis has no time, and a rollback lowers the number.
+        let epoch_count = directory.epoch().saturating_sub(self.directory.epoch()).cast_signed();
+        let interval_ms = step_ms.checked_div(epoch_count).filter(|_| self.directory.epoch() > 0);
+        let age =
+            self.age.advance(step_ms, received_at).with_epoch_interval(interval_ms.unwrap_or(0));
+        let download = Arc::default();
         Self { directory, topology, age, download, lost_period, rollback_proof, ..self.clone() }
     }
 

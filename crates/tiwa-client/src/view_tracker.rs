@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use tiwa_protocol::{
-    directory::{PeerId, ViewDownload},
+    directory::{PeerId, ViewDownload, ViewPart},
     overlay::UpdatePacer,
     time::MonotonicTime,
 };
@@ -35,7 +35,12 @@ pub struct ViewTracker<Start> {
     pacer: UpdatePacer,
     /// Each part with its arrival time, until [`NetworkView::update_delay`] has passed.
     arrived_parts: VecDeque<(Instant, Vec<u8>)>,
+    /// The parts after `unverified`. Decoded, each would occupy dozens of allocations while the client is idle.
+    encoded_parts: Vec<Vec<u8>>,
+    encoded_bytes: usize,
     unverified: ViewDownload,
+    /// Whether the latest part ends an update.
+    is_complete: bool,
     /// When the first part of the latest update arrived.
     received_at: Instant,
     /// When its last part arrived. The pacer counts from then, however late the update is verified.
@@ -77,7 +82,10 @@ impl<Start> ViewTracker<Start> {
             clock,
             pacer: UpdatePacer::new(network.directory().log_time_ms(), started_at),
             arrived_parts: VecDeque::new(),
+            encoded_parts: Vec::new(),
+            encoded_bytes: 0,
             unverified: ViewDownload::default(),
+            is_complete: true,
             received_at: Instant::now(),
             completed_at: clock.now(),
             is_update_due: false,
@@ -135,14 +143,15 @@ impl<Start> ViewTracker<Start> {
         self.arrived_parts.push_back((Instant::now(), part));
     }
 
-    /// Returns `None` if the guard misbehaves.
-    fn add_part(&mut self, part: &[u8]) -> Option<()> {
-        if self.unverified.is_complete() || self.unverified.byte_count() == 0 {
+    fn add_part(&mut self, part: Vec<u8>) {
+        if self.is_complete {
             self.received_at = Instant::now();
         }
         self.completed_at = self.clock.now();
-        self.is_update_due = !self.unverified.add_part(part).ok()?;
-        Some(())
+        self.is_complete = ViewPart::is_encoding_last(&part);
+        self.is_update_due = !self.is_complete;
+        self.encoded_bytes += part.len() + size_of::<Vec<u8>>();
+        self.encoded_parts.push(part);
     }
 
     /// Verifies and publishes the complete updates if an operation is waiting or `is_running`. Returns
@@ -154,13 +163,17 @@ impl<Start> ViewTracker<Start> {
     ) -> Option<()> {
         let delay = finder.get_network().update_delay;
         while let Some((_, part)) = self.arrived_parts.pop_front_if(|it| it.0.elapsed() >= delay) {
-            self.add_part(&part)?;
+            self.add_part(part);
         }
-        if self.unverified.is_complete()
-            && (self.has_starts()
-                || self.unverified.byte_count() > MAX_UNVERIFIED_BYTES
-                || is_running())
-        {
+        let byte_count = self.unverified.byte_count() + self.encoded_bytes;
+        let is_needed = byte_count > 0
+            && (self.has_starts() || byte_count > MAX_UNVERIFIED_BYTES || is_running());
+        if is_needed {
+            self.encoded_bytes = 0;
+            let mut parts = std::mem::take(&mut self.encoded_parts).into_iter();
+            parts.try_for_each(|part| self.unverified.add_part(&part).map(drop)).ok()?;
+        }
+        if is_needed && self.unverified.is_complete() {
             let updates = std::mem::take(&mut self.unverified);
             if let Some(network) =
                 finder.get_network().apply_updates(&updates, self.received_at).ok()?

@@ -15,7 +15,6 @@ use futures_util::{StreamExt, stream};
 use network::{COUNTERS, Churn};
 use nix::time::ClockId;
 use tiwa_client::{Client, NetworkView, ReadHint, RecordKeys, Secret};
-use tiwa_protocol::directory::Directory;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until},
@@ -93,15 +92,13 @@ async fn run_clients(client_count: usize, phases: Vec<String>) {
         departures_per_hour: 0.1,
     });
     let (genesis, epochs) = network::start_network(churn);
-    let parts = epochs.borrow().serve_view(&Default::default());
-    let stored = genesis.verify_compact().unwrap().apply_view(&parts).unwrap().unwrap().to_bytes();
+    let view = NetworkView::from_checkpoint(&genesis, epochs.borrow().clone()).fork();
     sleep(Duration::from_secs(2)).await;
     println!("without clients: {:.0} MiB", read_resident_mib());
     let clients = stream::iter(0..client_count).map(async |_| {
-        let view = NetworkView::from_checkpoint(&genesis, Directory::from_bytes(&stored).unwrap());
         let seed = Secret::generate(&mut rand::rng());
         let keys = RecordKeys::derive(&seed, &view.directory().network_id(), 0);
-        let client = Client::new(view.into(), &seed);
+        let client = Client::new(view.fork().into(), &seed);
         client.connect().await.unwrap();
         (client, keys)
     });

@@ -77,7 +77,7 @@ pub struct Churn {
 }
 
 enum LinkEvent {
-    Opened(LinkSender),
+    Opened(LinkSender, PeerId),
     Message(Vec<u8>),
     Reply(Vec<u8>),
     Closed,
@@ -178,21 +178,25 @@ async fn run_guards(
         }
     });
     let (mut guard, clock) = (Guard::new(Arc::new(epochs.borrow().clone())), Clock::start());
-    let (mut senders, mut ticks) = (HashMap::new(), interval(TICK));
+    let (mut senders, mut ticks) = (HashMap::<_, (LinkSender, _)>::new(), interval(TICK));
     loop {
         tokio::select! {
             Some((address, key)) = new_guards.recv() => {
                 let endpoint = start_listeners(address, &key, &epochs, &event_sender).await;
                 endpoints.lock().unwrap().push(endpoint);
             }
-            Ok(()) = epochs.changed() => guard.handle_directory(Arc::new(epochs.borrow().clone())),
+            Ok(()) = epochs.changed() => {
+                let directory = Arc::new(epochs.borrow().clone());
+                senders.retain(|_, (_, id)| directory.get_peer(*id).is_some_and(|it| it.is_reachable()));
+                guard.handle_directory(directory);
+            }
             _ = ticks.tick() => {
                 guard.handle_tick(clock.now(), &mut rand::rng());
                 COUNTERS.cpu_time_us.store(crate::read_thread_time().as_micros() as u64, Relaxed);
             }
             Some((link_id, event)) = events.recv() => match event {
-                LinkEvent::Opened(sender) => {
-                    senders.insert(link_id, sender);
+                LinkEvent::Opened(sender, guard_id) => {
+                    senders.insert(link_id, (sender, guard_id));
                     guard.add_client_link(link_id, SourceId(link_id.0));
                 }
                 LinkEvent::Message(message) => match decode(&message) {
@@ -201,7 +205,7 @@ async fn run_guards(
                     _ => guard.handle_message(link_id, &message, clock.now(), &mut rand::rng()),
                 },
                 LinkEvent::Reply(reply) => {
-                    senders.get(&link_id).into_iter().for_each(|it| it.send_message(reply.clone()))
+                    senders.get(&link_id).into_iter().for_each(|it| it.0.send_message(reply.clone()))
                 }
                 LinkEvent::Closed => {
                     senders.remove(&link_id);
@@ -211,7 +215,7 @@ async fn run_guards(
         }
         for (link_id, message) in guard.poll_messages() {
             COUNTERS.message_bytes.fetch_add(message.len() as u64, Relaxed);
-            senders[&link_id].send_message(message);
+            senders.get(&link_id).into_iter().for_each(|it| it.0.send_message(message.clone()));
         }
     }
 }
@@ -223,6 +227,8 @@ async fn start_listeners(
     events: &EventSender,
 ) -> QuicEndpoint {
     let network_id = epochs.borrow().network_id();
+    let (guard_id, _) =
+        epochs.borrow().find_peer(&key.verifying_key()).expect("the guard is listed");
     let (listener, acceptor) =
         (TcpListener::bind(address).await.unwrap(), Acceptor::new(network_id, key));
     let socket = CountingSocket(UdpSockets::bind(address).unwrap());
@@ -238,11 +244,11 @@ async fn start_listeners(
                     tokio::spawn(async move {
                         // Lets QUIC win the race, although its datagrams wait for a tick.
                         sleep(3 * TICK).await;
-                        serve_link(acceptor.accept(stream).await.ok()?, events).await
+                        serve_link(acceptor.accept(stream).await.ok()?, guard_id, events).await
                     })
                 }
                 Some(attempt) = quic_acceptor.receive_attempt() => {
-                    tokio::spawn(async move { serve_link(attempt.accept().await.ok()?, events).await })
+                    tokio::spawn(async move { serve_link(attempt.accept().await.ok()?, guard_id, events).await })
                 }
             };
         }
@@ -250,10 +256,10 @@ async fn start_listeners(
     endpoint
 }
 
-async fn serve_link(connection: Connection, events: EventSender) -> Option<()> {
+async fn serve_link(connection: Connection, guard_id: PeerId, events: EventSender) -> Option<()> {
     let link_id = LinkId(COUNTERS.connection_count.fetch_add(1, Relaxed));
     let (mut link, sender, writer) = connection.into_link(LINK_OPTIONS);
-    events.send((link_id, LinkEvent::Opened(sender))).ok()?;
+    events.send((link_id, LinkEvent::Opened(sender, guard_id))).ok()?;
     let forward_messages = async {
         while let Ok(message) = link.receive_message().await {
             let _ = events.send((link_id, LinkEvent::Message(message)));

@@ -96,10 +96,13 @@ impl Users {
     ) -> Self {
         // The issuer cannot tell whose wallet a voucher is from, and one takes fewer withdrawals.
         let wallet_store = Arc::new(MemoryWalletStore::default());
+        // Forking a compact view is quicker.
+        let network = Arc::new(network.fork());
         let users = (0..user_count)
             .map(|user_index| derive_user_seed(seed, user_index))
             .map(|seed| User {
-                client: Client::new(network.clone(), &seed).with_wallet_store(wallet_store.clone()),
+                client: Client::new(network.fork().into(), &seed)
+                    .with_wallet_store(wallet_store.clone()),
                 seed,
             })
             .collect();

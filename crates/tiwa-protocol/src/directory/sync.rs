@@ -208,6 +208,17 @@ impl Directory {
         decode_compact(verify_checksum(bytes)?.1).ok_or(DirectoryFormatError::Damaged)
     }
 
+    /// Returns a client's form of this epoch, which shares no memory with it.
+    pub fn copy_compact(&self) -> Self {
+        let mut compact = self.clone();
+        if self.has_rules_v5() && !self.is_compact() {
+            compact.discard_shard_table();
+            compact.shards_hash = Some(self.shards.compute_hash());
+            (compact.activations, compact.former_peers) = Default::default();
+        }
+        Self::from_bytes(&compact.to_bytes()).expect("a stored directory decodes")
+    }
+
     /// Attaches the certificate of a derived epoch.
     pub(super) fn set_certificate(&mut self, certificate: Certificate) {
         if self.signers.first_epoch == self.epoch() {

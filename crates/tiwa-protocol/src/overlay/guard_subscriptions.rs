@@ -1,7 +1,8 @@
 //! Keeps the directories of a guard's clients up to date.
 //!
 //! A client is *active* for 2 minutes after it renews its subscription. All active clients get the
-//! same update, at most once a second, so an operation can start without a round trip.
+//! same update every 2 s, so an operation can start without a round trip. One that is *busy* with an
+//! operation gets another in between.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -20,7 +21,11 @@ use crate::{
 
 /// Pushing to every connected device would cost each of them gigabytes a month.
 const ACTIVE_PERIOD: Duration = Duration::from_secs(120);
+/// An operation that waits for an activation renews the subscription more often than this.
+const BUSY_PERIOD: Duration = Duration::from_secs(4);
 const PUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// It leaves an epoch 3 s to reach a client, before the client's view is too old.
+const COMMON_PUSH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The requested updates of the connections from one address. Further ones wait.
 const SOURCE_RATE_LIMIT: RateLimit =
@@ -38,8 +43,9 @@ pub(super) struct Subscriptions {
     rollback_proof: Option<RollbackProof>,
     /// The last epoch that changed a table that clients track.
     changed_epoch: u64,
-    /// The epoch of the last push.
-    pushed: Arc<Directory>,
+    /// The epochs of the last push, and of the last *common* one, which all active clients got.
+    pushed: [Arc<Directory>; 2],
+    next_common_push_at: MonotonicTime,
     /// When a changed table may be pushed, and when an epoch without a change may.
     next_push_at: [MonotonicTime; 2],
     subscribers: BTreeMap<LinkId, Subscriber>,
@@ -78,7 +84,8 @@ impl Subscriptions {
         Self {
             rollback_proof: None,
             changed_epoch: directory.epoch(),
-            pushed: directory.clone(),
+            pushed: [directory.clone(), directory.clone()],
+            next_common_push_at: MonotonicTime::default(),
             next_push_at: Default::default(),
             subscribers: BTreeMap::new(),
             waiting_requests: BTreeMap::new(),
@@ -120,7 +127,7 @@ impl Subscriptions {
         // Clients lose circuits until they learn of a failed relay.
         let is_routable = |id| directory.get_peer(id).is_some_and(|relay| relay.is_routable());
         if previous.iter_relays().any(|(id, it)| it.is_routable() && !is_routable(id)) {
-            self.next_push_at = Default::default();
+            (self.next_push_at, self.next_common_push_at) = Default::default();
         }
         let outdated_epochs = self.changed_epoch..directory.epoch();
         self.changed_epoch = outdated_epochs.end;
@@ -181,12 +188,18 @@ impl Subscriptions {
         for (link_id, request) in std::mem::take(&mut self.waiting_requests) {
             self.answer_request(link_id, request, directory, now, outbox);
         }
+        let is_common = now >= self.next_common_push_at;
+        let pushed_epoch = self.pushed[usize::from(is_common)].epoch();
         // An epoch without a change only proves the time, and must not delay the next change.
-        let has_change = self.changed_epoch > self.pushed.epoch();
+        let has_change = self.changed_epoch > self.pushed[0].epoch();
         let next_push_at = &mut self.next_push_at[usize::from(!has_change)..];
-        if directory.epoch() > self.pushed.epoch() && now >= next_push_at[0] {
+        if directory.epoch() > pushed_epoch && now >= next_push_at[0] {
             next_push_at.fill(now + PUSH_INTERVAL);
-            self.push_update(directory, now, outbox);
+            self.push_update(directory, is_common, now, outbox);
+            self.pushed[..=usize::from(is_common)].fill(directory.clone());
+            if is_common {
+                self.next_common_push_at = now + COMMON_PUSH_INTERVAL;
+            }
         }
     }
 
@@ -194,25 +207,35 @@ impl Subscriptions {
         self.rollback_proof.take()
     }
 
-    /// Updates the active clients. One whose period has ended gets this update as its last.
-    fn push_update(&mut self, directory: &Arc<Directory>, now: MonotonicTime, outbox: &mut Outbox) {
-        let previous = std::mem::replace(&mut self.pushed, directory.clone());
-        let (mut latest, mut shared_update) = (None, None);
+    /// Updates the busy clients, or all active ones. One whose period has ended gets that as its last.
+    fn push_update(
+        &mut self,
+        directory: &Directory,
+        is_common: bool,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        let (mut latest, mut updates) = (None, BTreeMap::new());
         for (&link_id, subscriber) in &mut self.subscribers {
-            if subscriber.active_until.is_none() {
+            let is_due =
+                |time: MonotonicTime| is_common || time + BUSY_PERIOD > now + ACTIVE_PERIOD;
+            if !subscriber.active_until.is_some_and(is_due) {
                 continue;
             }
             subscriber.active_until.take_if(|time| *time <= now);
             let latest = *latest.get_or_insert_with(|| directory.compute_view_base());
             let Some(base) = subscriber.advance_base(latest) else { continue };
-            // A client that has just become active is between the two epochs.
-            let messages = if base.request == previous.create_sync_request() {
-                let encode_shared =
-                    || AccessMessage::encode_view_parts(&directory.serve_view_since(&previous));
-                shared_update.get_or_insert_with(encode_shared).clone()
-            } else {
-                encode_update(directory, &base.into())
-            };
+            // A client that has just become active has neither of the pushed epochs.
+            let messages =
+                match self.pushed.iter().find(|it| it.create_sync_request() == base.request) {
+                    Some(pushed) => {
+                        let encode_shared = || {
+                            AccessMessage::encode_view_parts(&directory.serve_view_since(pushed))
+                        };
+                        updates.entry(pushed.epoch()).or_insert_with(encode_shared).clone()
+                    }
+                    None => encode_update(directory, &base.into()),
+                };
             outbox.extend(messages.into_iter().map(|message| (link_id, message)));
         }
     }

@@ -108,7 +108,7 @@ fn idle_client_gets_one_notice_each_time_that_it_falls_behind() {
 }
 
 #[test]
-fn active_clients_get_one_identical_update_a_second_for_2_minutes() {
+fn clients_get_identical_updates_each_second_while_busy_and_then_every_2_s_for_2_minutes() {
     let (address, rng) = (SocketAddr::from(([127, 0, 0, 1], 1)), &mut ChaCha8Rng::seed_from_u64(1));
     let network = generate_local_network(&[address; 12], LinkRate::default(), rng);
     let keys =
@@ -146,13 +146,16 @@ fn active_clients_get_one_identical_update_a_second_for_2_minutes() {
             }
         }
     }
-    assert!(received[0][1..].iter().map(|&(time_s, _)| time_s).eq(0..=120));
-    assert_eq!(received[0][3..], received[1][2..121]);
+    assert!(
+        received[0][1..].iter().map(|&(time_s, _)| time_s).eq((0..4).chain((4..=120).step_by(2)))
+    );
+    assert_eq!(received[0][3..6], received[1][2..5]);
+    assert_eq!(received[0][6..], received[1][5..63]);
     assert_eq!(received[2].len(), 1);
     let mut download = ViewDownload::default();
     received[1].iter().for_each(|(_, part)| assert!(download.add_part(part).unwrap()));
     let view = genesis.apply_view(download.iter_parts()).unwrap().unwrap();
-    assert_eq!(view.epoch(), 2 + 4 * 121);
+    assert_eq!(view.epoch(), 2 + 4 * 122);
 }
 
 #[test]

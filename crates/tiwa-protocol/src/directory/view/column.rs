@@ -139,7 +139,11 @@ impl Column {
     /// bounds `value_count`.
     pub fn unpack(&self, value_count: usize) -> Option<Vec<u64>> {
         let mut reader = BitReader::endian(&self.bytes[..], BigEndian);
-        (0..value_count).map(|_| self.code.read_value(&mut reader)).collect()
+        let mut values = Vec::with_capacity(value_count);
+        for _ in 0..value_count {
+            values.push(self.code.read_value(&mut reader)?);
+        }
+        Some(values)
     }
 }
 
@@ -160,7 +164,8 @@ impl KeyList {
     /// Returns `None` if the list is malformed. The caller bounds [`Self::count_keys`].
     pub fn unpack(&self) -> Option<Vec<u32>> {
         let Some(KeyGaps { first_key, gap_count, gaps }) = &self.0 else { return Some(Vec::new()) };
-        let mut keys = vec![*first_key];
+        let mut keys = Vec::with_capacity(self.count_keys());
+        keys.push(*first_key);
         for gap in gaps.unpack(*gap_count as usize)? {
             keys.push(keys.last()?.checked_add(gap.try_into().ok()?)?.checked_add(1)?);
         }

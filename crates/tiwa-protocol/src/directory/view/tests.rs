@@ -32,7 +32,9 @@ fn generate_address(_: PeerId, rng: &mut ChaCha8Rng) -> SocketAddr {
 
 /// Passes `parts` through their encoding.
 pub fn receive_parts(download: &mut ViewDownload, parts: &[ViewPart]) {
-    parts.iter().for_each(|part| _ = download.add_part(&encode(part)).unwrap());
+    for bytes in parts.iter().map(encode) {
+        assert_eq!(download.add_part(&bytes).unwrap(), ViewPart::is_encoding_last(&bytes));
+    }
 }
 
 pub fn sync_view(server: &Directory, client: &Directory) -> Directory {

@@ -118,6 +118,11 @@ impl ViewPart {
         !matches!(self.0, Content::Rows(..) | Content::Proofs(_))
     }
 
+    /// Like [`Self::is_last`], for the encoded part, which starts with the index of its variant.
+    pub fn is_encoding_last(bytes: &[u8]) -> bool {
+        !matches!(bytes.first(), Some(1 | 4))
+    }
+
     pub(super) fn get_update(&self) -> Option<&Update> {
         match &self.0 {
             Content::Compact(update, _) | Content::Uncompacted(update) => Some(update),
