@@ -7,9 +7,11 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
+use tiwa_crypto::secret::Secret;
 use tiwa_protocol::{
     directory::{Directory, Role},
     link::LinkPurpose,
+    overlay::{rank_guard_groups, rank_guards},
 };
 
 use crate::{NetworkView, guard_finder::GuardFinder, peer_search::PeerSearch};
@@ -22,6 +24,8 @@ const SUCCESSOR_SEARCH_DURATION: Duration = Duration::from_secs(25);
 const MAX_RUNNING_SUCCESSOR_ATTEMPTS: usize = 4;
 /// The other storage peers follow in random order, so that repeated searches reach all of them.
 const RANKED_SUCCESSOR_COUNT: usize = 2;
+/// A search passes this many silent addresses in 27 s, which leaves it time for other groups.
+const RANKED_GUARD_COUNT: usize = 64;
 
 /// The result of a search for the directory.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +41,7 @@ pub enum Discovery {
 impl GuardFinder {
     /// Asks the addresses at which the client expects a guard, except for `silent_addresses`.
     pub async fn ask_guards(&self, silent_addresses: &[SocketAddr]) -> Discovery {
-        let mut addresses = list_guard_addresses(&self.get_network());
+        let mut addresses = list_guard_addresses(&self.get_network(), &self.seed);
         addresses.retain(|address| !silent_addresses.contains(address));
         self.fetch_directory(self.create_search(addresses), usize::MAX).await
     }
@@ -92,20 +96,27 @@ impl GuardFinder {
     }
 }
 
-/// Lists the addresses at which a guard is or was, the most stable kind first.
-pub fn list_guard_addresses(network: &NetworkView) -> Vec<SocketAddr> {
+/// Lists the addresses at which a guard is or was, the most stable kind first. Those of the owner's
+/// group lead their kind, because each peer that is asked sees when the owner connects.
+pub fn list_guard_addresses(network: &NetworkView, seed: &Secret) -> Vec<SocketAddr> {
     let directory = network.directory();
     let storage_addresses: HashSet<_> = list_addresses(directory, Role::Storage).collect();
     let is_seatless = |address: &SocketAddr| !storage_addresses.contains(address);
-    let mut lists: [Vec<_>; 4] = [
-        directory.iter_stable_addresses().filter(is_seatless).collect(),
+    let groups = rank_guard_groups(directory, seed).into_iter();
+    let stable = groups.flat_map(|group| directory.get_stable_addresses(group)).copied();
+    let ranked = rank_guards(directory, seed).into_iter().take(RANKED_GUARD_COUNT);
+    let [bootstrap, guards, founders]: [Vec<_>; 3] = [
         // This list may be newer than the directory.
         network.lock_bootstrap_peers().iter().map(|peer| peer.address).collect(),
         list_addresses(directory, Role::Guard).collect(),
         list_founder_addresses(network, Role::Guard).filter(is_seatless).collect(),
-    ];
-    lists.iter_mut().for_each(|addresses| addresses.shuffle(&mut rand::rng()));
-    remove_duplicates(lists.into_iter().flatten())
+    ]
+    .map(|mut addresses: Vec<_>| {
+        addresses.shuffle(&mut rand::rng());
+        addresses
+    });
+    let first = stable.filter(is_seatless).chain(bootstrap).chain(ranked.map(|it| it.1.address));
+    remove_duplicates(first.chain(guards).chain(founders))
 }
 
 fn list_successor_addresses(network: &NetworkView) -> Vec<SocketAddr> {

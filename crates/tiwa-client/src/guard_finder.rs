@@ -13,7 +13,7 @@ use tiwa_protocol::{
 };
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -30,6 +30,8 @@ const GUARD_RESTART_TIMEOUT: Duration = Duration::from_secs(15);
 /// The same for silent guards, which a client cannot tell from an outage of its own link.
 const GUARD_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const GUARD_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A client that has reached another group's guard gives two of its own group this long.
+const PREFERRED_GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The client's directory, and its means of updating it.
 pub struct GuardFinder {
@@ -77,7 +79,10 @@ impl GuardFinder {
             let mut search = self.create_guard_search(failed_guards);
             search.tries_quic = std::mem::take(&mut tries_quic);
             let mut failure = match self.try_guards(&mut search).await {
-                Ok(connection) => return Ok(connection),
+                Ok(connection) => {
+                    let preferred = self.try_preferred_group(connection.0, search, failed_guards);
+                    return Ok(preferred.await.unwrap_or(connection));
+                }
                 Err(failure) => failure,
             };
             let discovery = self.ask_guards(&search.silent_addresses).await;
@@ -92,7 +97,8 @@ impl GuardFinder {
                 Discovery::RecentDirectory => return Err(failure),
                 _ if network.proxy().is_some() => Duration::ZERO,
                 _ if failure.cause == FailureCause::NoRoute
-                    || list_guard_addresses(&network).len() >= SUFFICIENT_GUARD_COUNT =>
+                    || list_guard_addresses(&network, &self.seed).len()
+                        >= SUFFICIENT_GUARD_COUNT =>
                 {
                     return Err(failure);
                 }
@@ -108,6 +114,29 @@ impl GuardFinder {
             Discovery::Silence | Discovery::Response => Err(failure),
             Discovery::OldDirectory | Discovery::RecentDirectory => try_new_guards().await,
         }
+    }
+
+    /// An old directory can lead `search` to a `guard_id` of another group than the owner's. This tries
+    /// the guards of that group that the update has brought.
+    async fn try_preferred_group(
+        &self,
+        guard_id: PeerId,
+        search: PeerSearch,
+        failed_guards: &[PeerId],
+    ) -> Option<(PeerId, GuardLink)> {
+        let network = self.get_network();
+        let get_guard = |peer_id| network.directory().get_peer(peer_id);
+        let group = get_guard(guard_id)?.group;
+        let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
+        let candidates = (guard_ids.filter(|id| !failed_guards.contains(id)).filter_map(get_guard))
+            .take_while(|guard| guard.group != group)
+            .filter(|it| it.is_reachable() && !search.contacted_addresses.contains(&it.address))
+            .map(|guard| (guard.address, Some(guard.identity_key)));
+        let mut preferred = PeerSearch::new(&network, candidates.collect(), LinkPurpose::Client);
+        preferred.tries_quic = search.tries_quic;
+        // Ends its other attempts.
+        drop(search);
+        timeout(PREFERRED_GROUP_TIMEOUT, self.try_guards(&mut preferred)).await.ok()?.ok()
     }
 
     fn create_guard_search(&self, failed_guards: &[PeerId]) -> PeerSearch {

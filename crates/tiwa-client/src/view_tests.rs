@@ -33,6 +33,9 @@ struct State {
     keys: Vec<SigningKey>,
     epochs: Vec<Arc<Directory>>,
     is_stalled: bool,
+    epoch_interval: Duration,
+    /// The indexes of the guards that refuse connections.
+    stopped_guards: Vec<usize>,
     /// By the index of a guard, the number of epochs by which it is behind.
     lags: BTreeMap<usize, usize>,
     /// Guards close every connection once they have sent this many further parts.
@@ -55,7 +58,25 @@ impl State {
             let kind = StatementKind::Announce { onion_key, address, credential: None };
             Entry::Statement(Statement::sign(directory, kind, &self.keys[index]))
         }));
-        let mut next = directory.apply_entries(&entries, directory.time_ms() + 1000).unwrap();
+        self.add_epoch(&entries);
+    }
+
+    fn stop_guard(&mut self, index: usize) {
+        let (directory, finding) =
+            (self.epochs.last().unwrap(), Finding::Silent(PeerId(index as u32)));
+        let attestations = (directory.get_authorities().members.keys())
+            .map(|&id| (id, Attestation::sign(directory, finding, &self.keys[id.0 as usize])));
+        self.add_epoch(&[Entry::Verdict(Verdict {
+            finding,
+            attestations: attestations.collect(),
+        })]);
+        self.stopped_guards.push(index);
+    }
+
+    fn add_epoch(&mut self, entries: &[Entry]) {
+        let directory = self.epochs.last().unwrap();
+        let time_ms = directory.time_ms() + self.epoch_interval.as_millis() as u64;
+        let mut next = directory.apply_entries(entries, time_ms).unwrap();
         next.certify_epoch(|peer_id| &self.keys[peer_id.0 as usize]);
         self.epochs.push(next.into());
     }
@@ -82,6 +103,8 @@ impl TestNetwork {
             epochs: vec![genesis.verify().unwrap().into()],
             genesis,
             is_stalled: false,
+            epoch_interval: Duration::from_secs(1),
+            stopped_guards: Vec::new(),
             lags: BTreeMap::new(),
             remaining_part_count: usize::MAX,
             corrupts_parts: false,
@@ -94,7 +117,8 @@ impl TestNetwork {
         let log = network.clone();
         tokio::spawn(async move {
             loop {
-                sleep(Duration::from_secs(1)).await;
+                let interval = log.lock_state().epoch_interval;
+                sleep(interval).await;
                 if !log.lock_state().is_stalled {
                     log.lock_state().announce_peers(0..1);
                 }
@@ -175,6 +199,9 @@ impl TestNetwork {
 
 impl Dialer for TestNetwork {
     fn open_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        if self.lock_state().stopped_guards.contains(&address.port().into()) {
+            return async { Err(io::ErrorKind::ConnectionRefused.into()) }.boxed();
+        }
         let (client, server) = tokio::io::duplex(1 << 20);
         tokio::spawn(self.clone().serve_stream(address.port().into(), Box::new(server)));
         async { Ok(Box::new(client) as Box<dyn ByteStream>) }.boxed()
@@ -240,6 +267,38 @@ async fn client_asks_a_standby_once_before_it_assumes_a_stall() {
     assert_eq!(measure_wait(&client).await, Duration::ZERO);
     let expected = [(guards[0], LinkPurpose::Client), (guards[1], LinkPurpose::Bootstrap)];
     assert_eq!(network.lock_state().connections, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_log_delays_no_operation_and_shows_the_client_to_no_standby() {
+    let network = TestNetwork::start(12, 16);
+    network.lock_state().epoch_interval = Duration::from_secs(9);
+    sleep(Duration::from_secs(20)).await;
+    let (client, _) = network.connect_client().await;
+    sleep(Duration::from_secs(9)).await;
+    for _ in 0..20 {
+        assert_eq!(measure_wait(&client).await, Duration::ZERO);
+        sleep(Duration::from_secs(13)).await;
+    }
+    assert_eq!(network.lock_state().connections.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_device_leaves_its_last_standby_for_a_new_guard_of_its_own_group() {
+    let network = TestNetwork::start(192, 1);
+    network.lock_state().announce_peers(3..24);
+    let (earlier_client, guards) = network.connect_client().await;
+    guards[..2].iter().for_each(|&index| network.lock_state().stop_guard(index));
+    let client =
+        Client::new(earlier_client.network().fork().into(), &Secret::from_bytes(SEED_BYTES));
+    drop(earlier_client);
+    client.connect().await.unwrap();
+    let connections = network.lock_state().connections.clone();
+    let get_group =
+        |index: usize| client.network().directory().get_peer(PeerId(index as u32)).unwrap().group;
+    assert_ne!(get_group(guards[0]), get_group(guards[2]));
+    let groups = Vec::from_iter(connections.iter().map(|&(index, _)| get_group(index)));
+    assert_eq!(groups, [guards[0], guards[2], guards[0]].map(get_group));
 }
 
 /// Returns the bytes of a download that a new process completes, divided by those of a whole one.

@@ -3,10 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::{Rng, RngExt};
-use tiwa_crypto::{
-    hash::{Digest, hash_value},
-    secret::Secret,
-};
+use tiwa_crypto::hash::hash_value;
 
 use super::link_rates::CoreShape;
 use crate::{
@@ -14,12 +11,10 @@ use crate::{
         CoreLayout, Directory, LinkRate, PeerId, PeerInfo, Position, Role, get_core_graph,
     },
     link::LinkPurpose,
-    placement::{compute_score, rank_peers},
+    placement::compute_score,
 };
 
 const MAX_ENTRY_RELAY_COUNT: usize = 64;
-/// A client's guard and its standbys. Each further one is another peer that may see its address.
-const GUARDS_PER_CLIENT: usize = 3;
 
 /// The constant-rate links between relays, and between leaves and relays.
 #[derive(Clone, Debug)]
@@ -170,19 +165,4 @@ fn list_entry_positions(guard: &PeerInfo, position_count: usize) -> Vec<Position
         positions.sort_unstable();
     }
     positions
-}
-
-/// Returns the guard of the owner of `seed`, then its standbys, from the same group if possible.
-/// All of an owner's devices get the same list without storing it.
-pub fn select_guards(directory: &Directory, seed: &Secret) -> Vec<PeerId> {
-    let key = Digest(*seed.derive_secret("tiwa/1/guards", &directory.network_id()).expose_bytes());
-    let mut ranking = rank_peers(directory, Role::Guard, &key);
-    let first_group = ranking.first().map(|(_, guard)| guard.group);
-    ranking.sort_by_key(|(_, guard)| Some(guard.group) != first_group);
-    // The last standby is from another group, so that one group's outage does not cut users off.
-    let same_group_count = ranking.partition_point(|(_, guard)| Some(guard.group) == first_group);
-    if (GUARDS_PER_CLIENT..ranking.len()).contains(&same_group_count) {
-        ranking.swap(GUARDS_PER_CLIENT - 1, same_group_count);
-    }
-    ranking.into_iter().take(GUARDS_PER_CLIENT).map(|(peer_id, _)| peer_id).collect()
 }
