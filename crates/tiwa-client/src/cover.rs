@@ -40,6 +40,13 @@ impl CircuitRequest for SessionRequest {
         }
     }
 
+    fn get_padded_reply_bytes(&self) -> usize {
+        match self {
+            Self::Operation(request) => request.get_padded_reply_bytes(),
+            Self::Cover(request) => request.get_padded_reply_bytes(),
+        }
+    }
+
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {
         match self {
             Self::Operation(request) => request.into_message(binding),

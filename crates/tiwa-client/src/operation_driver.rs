@@ -5,8 +5,8 @@ use std::time::Duration;
 use tiwa_crypto::{encoding::decode, keys::RecordId, vss::SHARE_COUNT};
 use tiwa_protocol::{
     register::{
-        AdmissionTracker, FaultKind, MemberFault, Operation, OperationError, Refusal, Reply,
-        RequestEvent, RequestId, SaveProof, Substitution, WriteOperation,
+        AdmissionTracker, FailureDeferral, FaultKind, MemberFault, Operation, OperationError,
+        Refusal, Reply, RequestEvent, RequestId, SaveProof, Substitution, WriteOperation,
     },
     time::MonotonicTime,
 };
@@ -32,6 +32,7 @@ pub(crate) struct OperationDriver {
     /// Reported only if members demand the token, because the record may exist.
     token_error: Option<TokenError>,
     substitution: Substitution,
+    deferral: FailureDeferral,
     busy: BusyState,
     next_restart_at: MonotonicTime,
     stale_guard: StaleGuardDetector,
@@ -52,6 +53,7 @@ impl OperationDriver {
             admission: AdmissionTracker::default(),
             token_error: None,
             substitution: Substitution::default(),
+            deferral: FailureDeferral::default(),
             busy: BusyState::default(),
             stale_guard: StaleGuardDetector::default(),
             _permit: permit,
@@ -122,7 +124,9 @@ impl OperationDriver {
             () = clock.sleep_until(Some(deadline)) => {}
         }
         let epoch = self.client.network().directory().epoch();
-        for (request_id, mut event) in events {
+        for (request_id, mut event) in
+            self.deferral.filter_events(events, operation.configuration().id)
+        {
             let now = clock.now();
             self.busy.apply_policy(&self.client.busy_policy, &mut event, now);
             self.client.notify_observer(OperationStep::Received(request_id, &event));
@@ -175,6 +179,7 @@ impl OperationDriver {
         let mut requests = self.admission.poll_requests(operation, now, rng);
         self.substitution.replace_requests(operation, &mut requests);
         if !requests.is_empty() {
+            self.deferral.add_requests(&requests);
             self.client.notify_observer(OperationStep::Sent(&requests));
             // If the runtime has dropped the session, the operation ends at its stall timeout.
             let _ = self.client.commands.send(Command::Send(self.event_sender.clone(), requests));

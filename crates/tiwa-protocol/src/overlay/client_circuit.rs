@@ -10,7 +10,7 @@ use super::{
     cell::FailureReason,
     early_reply::EarlyReplyKey,
     onion_layout::{
-        CREATE_PAYLOAD_BYTES, NO_NEXT_HOP, Onion, RequestClass, SEGMENT_PAYLOAD_BYTES,
+        CREATE_PAYLOAD_BYTES, NO_NEXT_HOP, Onion, ReplyClass, RequestClass, SEGMENT_PAYLOAD_BYTES,
         SUCCESS_STATUS, pad_message, remove_padding,
     },
 };
@@ -36,7 +36,7 @@ impl ClientCircuit {
     pub fn build(
         path: &[(PeerId, OnionPublicKey)],
         build_message: impl FnOnce(&CircuitBinding) -> Vec<u8>,
-        expects_piece: bool,
+        (expects_piece, reply_class): (bool, ReplyClass),
         rng: &mut impl CryptoRng,
     ) -> Result<(Self, Onion), InvalidOnionKey> {
         let (mut hops, mut pending_layers) = (Vec::new(), Vec::new());
@@ -52,9 +52,12 @@ impl ClientCircuit {
         let (first_payload, later_payloads) = padded.split_at(CREATE_PAYLOAD_BYTES);
 
         let (mut layer, mut next_hop) = (first_payload.to_vec(), NO_NEXT_HOP);
-        for (peer_id, pending_layer) in pending_layers.into_iter().rev() {
+        for (later_count, (peer_id, pending_layer)) in pending_layers.into_iter().rev().enumerate()
+        {
+            let reply_index = if later_count < 2 { reply_class.to_index() } else { 0 };
+            let classes = reply_index << 4 | class.to_index();
             layer = pending_layer
-                .seal_layer(&[&next_hop.to_le_bytes()[..], &[class.to_index()], &layer].concat());
+                .seal_layer(&[&next_hop.to_le_bytes()[..], &[classes], &layer].concat());
             next_hop = peer_id.0;
         }
         let mut onion = Vec::with_capacity(class.compute_onion_bytes(0));

@@ -46,6 +46,7 @@ pub struct CoverRequest {
     request_bytes: usize,
     reply_bytes: usize,
     has_early_reply: bool,
+    is_size_known: bool,
 }
 
 /// Returns the length of a read's reply with a piece of `size_class`, or 0 for a control message.
@@ -58,17 +59,23 @@ impl CoverRequest {
     pub fn imitate_read(destination: PeerId, size_class: Option<SizeClass>) -> Self {
         let reply_bytes = predict_read_reply_bytes(size_class);
         let has_early_reply = size_class.is_none_or(|class| class.stripe_count() == 1);
-        Self { destination, request_bytes: 0, reply_bytes, has_early_reply }
+        Self { destination, request_bytes: 0, reply_bytes, has_early_reply, is_size_known: true }
     }
 
     /// Imitates a reader that does not know the record's size.
     pub fn without_early_reply(self) -> Self {
-        Self { has_early_reply: false, ..self }
+        Self { has_early_reply: false, is_size_known: false, ..self }
     }
 
     /// Imitates a request of `request_bytes` that has a short reply.
     pub fn imitate_write(destination: PeerId, request_bytes: usize) -> Self {
-        Self { destination, request_bytes, reply_bytes: 0, has_early_reply: false }
+        Self {
+            destination,
+            request_bytes,
+            reply_bytes: 0,
+            has_early_reply: false,
+            is_size_known: true,
+        }
     }
 
     fn encode_message(&self, content: &[u8]) -> Vec<u8> {
@@ -106,6 +113,10 @@ impl CircuitRequest for CoverRequest {
         self.has_early_reply.then_some(self.reply_bytes)
     }
 
+    fn get_padded_reply_bytes(&self) -> usize {
+        if self.is_size_known { self.reply_bytes } else { 0 }
+    }
+
     fn into_message(self, _binding: &CircuitBinding) -> Vec<u8> {
         self.encode_message(&[])
     }
@@ -125,6 +136,10 @@ impl CircuitRequest for SignedCoverRequest {
 
     fn predict_reply_bytes(&self) -> Option<usize> {
         self.0.predict_reply_bytes()
+    }
+
+    fn get_padded_reply_bytes(&self) -> usize {
+        self.0.get_padded_reply_bytes()
     }
 
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8> {

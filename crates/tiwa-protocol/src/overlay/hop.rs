@@ -20,6 +20,8 @@ pub(super) struct Hop {
     keys: Box<HopKeys>,
     /// Authenticated, so that no relay can use it to mark a circuit.
     pub request_class: RequestClass,
+    /// A reply without its piece is padded to this class, so that no guard sees a failed member.
+    pub expected_reply_class: ReplyClass,
     /// The payload of the request's segments that have not been opened.
     remaining_payload_bytes: usize,
     /// The received part of the next segment. `None` after a segment has failed authentication.
@@ -58,9 +60,10 @@ impl Hop {
             return Err(DecryptionError);
         }
         let (plaintext, keys) = onion_key.open_layer(&create[1..])?;
-        let (&[next_hop @ .., class_index], inner) =
+        let (&[next_hop @ .., classes], inner) =
             plaintext.split_first_chunk::<INSTRUCTION_BYTES>().ok_or(DecryptionError)?;
-        let request_class = RequestClass::from_index(class_index).ok_or(DecryptionError)?;
+        let request_class = RequestClass::from_index(classes & 0xf).ok_or(DecryptionError)?;
+        let expected_reply_class = ReplyClass::from_index(classes >> 4).ok_or(DecryptionError)?;
         let hop_count = index + 1;
         let instruction = match u32::from_le_bytes(next_hop) {
             NO_NEXT_HOP if hop_count == HOP_COUNT => Instruction::Deliver(inner.to_vec()),
@@ -73,6 +76,7 @@ impl Hop {
             index,
             keys: Box::new(keys),
             request_class,
+            expected_reply_class,
             remaining_payload_bytes: request_class.get_padded_bytes() - CREATE_PAYLOAD_BYTES,
             segment: Some(Vec::new()),
             reply_class: None,
@@ -84,6 +88,11 @@ impl Hop {
 
     pub fn binding(&self) -> &CircuitBinding {
         &self.keys.binding
+    }
+
+    /// Whether the next hop is the member.
+    pub fn is_exit(&self) -> bool {
+        self.index + 2 == HOP_COUNT
     }
 
     /// Whether every segment of the request has been authenticated.

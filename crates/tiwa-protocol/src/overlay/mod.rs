@@ -35,6 +35,7 @@ mod hedge_control;
 mod hop;
 mod link_monitor;
 mod link_rates;
+mod link_silence;
 mod local_circuit;
 mod neighbor_monitor;
 mod observer;

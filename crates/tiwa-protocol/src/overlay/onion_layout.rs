@@ -21,7 +21,8 @@ pub(super) const HOP_COUNT: usize = 4;
 pub(super) const CREATE_PAYLOAD_BYTES: usize = 160;
 /// A relay authenticates and forwards the rest of a request in segments of this payload.
 pub(super) const SEGMENT_PAYLOAD_BYTES: usize = 2048;
-/// The start of an HPKE layer's plaintext: the next hop's peer ID and the [`RequestClass`].
+/// The start of an HPKE layer's plaintext: the next hop's peer ID, and a byte with the [`RequestClass`]
+/// in its low half. For the exit relay and the member, the high half is the expected [`ReplyClass`].
 pub(super) const INSTRUCTION_BYTES: usize = size_of::<u32>() + 1;
 /// The next-hop field of the layer for the member.
 pub(super) const NO_NEXT_HOP: u32 = u32::MAX;

@@ -21,7 +21,7 @@ use super::{
     fair_queue::MAX_QUEUE_DELAY,
     guard_client::MAX_CIRCUITS_PER_CLIENT,
     hedge_control::MAX_OVERDUE_TIMEOUT,
-    onion_layout::RequestClass,
+    onion_layout::{ReplyClass, RequestClass},
     path::{AvoidedPeers, PathReports},
     topology::Topology,
 };
@@ -84,6 +84,11 @@ pub trait CircuitRequest {
         None
     }
 
+    /// Returns the length to which a reply without its piece is padded, or 0 if that is unknown.
+    fn get_padded_reply_bytes(&self) -> usize {
+        0
+    }
+
     /// Returns at most [`super::MAX_MESSAGE_BYTES`] for the circuit whose last hop has `binding`.
     fn into_message(self, binding: &CircuitBinding) -> Vec<u8>;
 }
@@ -120,6 +125,15 @@ impl CircuitRequest for OutgoingRequest {
                 }
                 _ => None,
             },
+        }
+    }
+
+    fn get_padded_reply_bytes(&self) -> usize {
+        match (&self.template, self.expected_content) {
+            (RequestTemplate::Read(_, read, _), ExpectedContent::Class(class)) => {
+                predict_read_reply_bytes(read.stripe_index.map(|_| class))
+            }
+            _ => 0,
         }
     }
 
@@ -289,11 +303,14 @@ impl<Token: Clone, Request: CircuitRequest> Originator<Token, Request> {
                 self.uses_early_replies && self.circuits.len() < MAX_CIRCUITS_FOR_EARLY_REPLY
             });
             let early_reply_bytes = reply_bytes.map_or(0, compute_capacity);
-            let expects_piece = request.expects_piece();
+            let expectation = (
+                request.expects_piece(),
+                ReplyClass::for_message(request.get_padded_reply_bytes()),
+            );
             let Ok((circuit, onion)) = ClientCircuit::build(
                 &path,
                 |binding| request.into_message(binding),
-                expects_piece,
+                expectation,
                 rng,
             ) else {
                 self.events.push((token, RequestEvent::Failed));

@@ -19,6 +19,7 @@ use super::{
     heartbeat::Heartbeat,
     hop::{Hop, Instruction, find_create_bytes},
     link_monitor::{LinkMonitor, LinkReport},
+    link_silence::LinkSilence,
     observer::{CircuitEvent, CircuitObserver},
     onion_keys::OnionKeys,
     onion_layout::{Onion, ReplyClass, SUCCESS_STATUS, pad_message, remove_padding},
@@ -216,7 +217,11 @@ impl Relay {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) {
-        match self.links.get_mut(&link_id).map(|link| &mut link.output) {
+        let link = self.links.get_mut(&link_id).map(|link| {
+            link.silence = LinkSilence::default();
+            &mut link.output
+        });
+        match link {
             Some(LinkOutput::Padded { link, received_bytes, .. }) => {
                 *received_bytes += message.len();
                 let frame_bytes =
@@ -253,9 +258,12 @@ impl Relay {
 
     /// Queues the member's reply, of at most [`super::MAX_MESSAGE_BYTES`], and ends the circuit.
     pub fn send_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
+        let is_control = ReplyClass::for_message(message.len()) == ReplyClass::CONTROL;
         match self.queue_reply(handle, message).unwrap_or(ReplyDecision::Send) {
             ReplyDecision::Send => self.release_reply(handle, message),
             ReplyDecision::Wait => {}
+            // Only its padding is refused.
+            _ if is_control => self.send_padded_reply(handle, message, ReplyClass::CONTROL),
             ReplyDecision::RefuseFlow => {
                 self.release_reply(handle, &encode(&Reply::Refused(Refusal::RateLimited)))
             }
@@ -265,8 +273,8 @@ impl Relay {
 
     /// Returns `None` for a reply that needs no share of its link.
     fn queue_reply(&mut self, handle: CircuitHandle, message: &[u8]) -> Option<ReplyDecision> {
-        let class =
-            Some(ReplyClass::for_message(message.len())).filter(|&it| it != ReplyClass::CONTROL)?;
+        let class = Some(self.select_reply_class(handle, message))
+            .filter(|&it| it != ReplyClass::CONTROL)?;
         let &Circuit { next: NextHop::Reply((flow, read_number)), previous, opened_at, .. } =
             self.circuits.get(&handle)?
         else {
@@ -274,6 +282,8 @@ impl Relay {
         };
         let key =
             MessageKey { cell_count: class.count_cells(), circuit: handle, is_request: false };
+        // Padding needs no read key, so it must not take a record's share.
+        let flow = if class == ReplyClass::for_message(message.len()) { flow } else { Flow::Cover };
         if let Flow::Record(_) | Flow::Collection(_) = flow {
             let link_rates = self.links.values().filter_map(Link::get_reply_cells_per_s);
             if !self.record_rates.accept_reply(
@@ -315,8 +325,20 @@ impl Relay {
         }
     }
 
-    fn release_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
+    /// Pads a reply without its piece, unless it refuses the request to shed load.
+    fn select_reply_class(&self, handle: CircuitHandle, message: &[u8]) -> ReplyClass {
         let class = ReplyClass::for_message(message.len());
+        let is_padded = class == ReplyClass::CONTROL
+            && !matches!(decode(message), Ok(Reply::Refused(Refusal::RateLimited)));
+        let circuit = self.circuits.get(&handle).filter(|_| is_padded);
+        circuit.map_or(class, |circuit| circuit.hop.expected_reply_class)
+    }
+
+    fn release_reply(&mut self, handle: CircuitHandle, message: &[u8]) {
+        self.send_padded_reply(handle, message, self.select_reply_class(handle, message));
+    }
+
+    fn send_padded_reply(&mut self, handle: CircuitHandle, message: &[u8], class: ReplyClass) {
         let padded = pad_message(message, class.get_padded_bytes());
         self.send_backward(handle, class, &padded, SUCCESS_STATUS);
     }
@@ -324,7 +346,10 @@ impl Relay {
     /// Ends a circuit with a report that only its client can read. Zeros replace the rest of its reply.
     pub fn fail_circuit(&mut self, handle: CircuitHandle, reason: FailureReason) {
         if let Some(Circuit { hop, .. }) = self.circuits.get(&handle) {
-            let class = hop.reply_class.unwrap_or(ReplyClass::CONTROL);
+            let class = hop.reply_class.unwrap_or(match reason {
+                FailureReason::NextHopUnreachable => hop.expected_reply_class,
+                _ => ReplyClass::CONTROL,
+            });
             let zeros = vec![0; hop.count_missing_reply_bytes(class)];
             self.send_backward(handle, class, &zeros, reason as u8);
         }
@@ -345,13 +370,21 @@ impl Relay {
             self.remove_circuit(handle);
         }
         self.advance_queues(now);
-        let mut messages = Vec::new();
+        let (mut messages, mut unanswered) = (Vec::new(), Vec::new());
         for (&link_id, link) in &mut self.links {
-            match &mut link.output {
+            let Link { output, outbound, silence, .. } = link;
+            match output {
                 LinkOutput::Padded { link, timer, queue, .. } => {
                     let tick_count = timer.poll_ticks(link.send_rate, now);
                     if tick_count == 0 {
                         continue;
+                    }
+                    if silence.count_tick(link.send_rate) {
+                        unanswered.extend(outbound.values().filter(|handle| {
+                            self.circuits
+                                .get(handle)
+                                .is_some_and(|it| silence.has_timed_out(&it.hop))
+                        }));
                     }
                     let capacity = tick_count * usize::from(link.send_rate.cells_per_frame);
                     let ReservedCells { required_count, repeat_count } =
@@ -383,6 +416,9 @@ impl Relay {
                     }
                 }
             }
+        }
+        for handle in unanswered {
+            self.fail_circuit(handle, FailureReason::NextHopUnreachable);
         }
         for _ in 0..self.level_timer.poll_ticks(self.link_rate, now) {
             self.report = self.monitor.handle_tick(self.link_rate, now).or(self.report.take());

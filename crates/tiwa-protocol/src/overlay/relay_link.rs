@@ -6,6 +6,7 @@ use super::{
     cell::{Chunk, CircuitId},
     cell_queue::{CellQueue, MessageKey},
     guard_replies::GuardReplies,
+    link_silence::LinkSilence,
     padded_link::{CircuitDirection, PaddedLink, TickTimer},
     relay::CircuitHandle,
     reply_queue::ReplyQueue,
@@ -25,6 +26,7 @@ pub(super) struct Link {
     pub output: LinkOutput,
     /// This peer's own replies, before they enter the cell queue.
     pub reply_queue: ReplyQueue,
+    pub silence: LinkSilence,
 }
 
 pub(super) enum LinkOutput {
@@ -43,7 +45,8 @@ pub(super) enum LinkOutput {
 impl Link {
     pub fn new(output: LinkOutput) -> Self {
         let (inbound, outbound, partial_requests) = Default::default();
-        Self { inbound, outbound, partial_requests, output, reply_queue: ReplyQueue::default() }
+        let (reply_queue, silence) = Default::default();
+        Self { inbound, outbound, partial_requests, output, reply_queue, silence }
     }
 
     pub fn add_partial_request(&mut self, circuit_id: CircuitId, bytes: &[u8]) {

@@ -5,6 +5,7 @@
 mod admission;
 mod admission_tracker;
 mod carried_tally;
+mod failure_deferral;
 mod firing_query;
 mod first_replies;
 mod header;
@@ -32,6 +33,7 @@ mod write;
 
 pub use admission::{Admission, WriteRequest};
 pub use admission_tracker::AdmissionTracker;
+pub use failure_deferral::FailureDeferral;
 pub use first_replies::OutgoingMembers;
 pub use header::{
     Body, CarriedRecord, CarriedVersion, Commit, Header, Proposal, SignedProposal, Uncertainty,

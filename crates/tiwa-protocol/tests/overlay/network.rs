@@ -203,7 +203,7 @@ impl TestNetwork {
         for _ in 0..tick_count {
             self.now = self.now + Duration::from_millis(self.directory.link_rate().tick_ms.into());
             self.exchange_access_messages();
-            let mut frames = Vec::new();
+            let (mut frames, mut dummy_frames) = (Vec::new(), Vec::new());
             for (&sender, relay) in &mut self.relays {
                 for (handle, request) in relay.poll_requests() {
                     relay.send_reply(handle, &request.message);
@@ -220,13 +220,14 @@ impl TestNetwork {
                         GUARD_ID => {
                             self.guard.handle_message(link_id, &bytes, self.now, &mut self.rng)
                         }
-                        _ if bytes[0] == 0 && !self.keeps_dummy_frames => {}
+                        receiver if bytes[0] == 0 && !self.keeps_dummy_frames => dummy_frames
+                            .push(Frame { link_id, sender, receiver, bytes: Vec::new() }),
                         receiver => frames.push(Frame { link_id, sender, receiver, bytes }),
                     }
                 }
             }
             intercept(&mut frames);
-            for frame in frames {
+            for frame in frames.into_iter().chain(dummy_frames) {
                 if let Some(relay) = self.relays.get_mut(&frame.receiver) {
                     relay.handle_message(frame.link_id, &frame.bytes, self.now, &mut self.rng);
                 }

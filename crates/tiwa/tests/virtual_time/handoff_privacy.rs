@@ -6,7 +6,7 @@
 use std::{
     cell::Cell,
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -35,6 +35,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const OFFSET_ENDS_S: [f64; 4] = [0.0, 5.0, 10.0, 20.0];
 /// Each of a shard's 9 members departs, and a newcomer displaces one, at 50% an hour.
 const EVENTS_PER_S: f64 = 9.0 * 0.5 / 3600.0;
+/// Entry relays' slots differ by less, and the next slot is later by more.
+const SPREAD_UNIT_MS: u128 = 300;
 const TRIAL_COUNT: usize = 400;
 const READS_PER_TRIAL: usize = 1000;
 /// That of 64 peers.
@@ -44,6 +46,8 @@ const SHARD_COUNT: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
     Stable,
+    /// A member stops while the read's requests reach it.
+    StoppingMember,
     /// A member has stopped, which the directory shows only later.
     UnlistedMember,
     ListedMember,
@@ -58,6 +62,9 @@ struct Observation {
     request_count: usize,
     reply_count: usize,
     long_reply_count: usize,
+    overdue_count: usize,
+    /// From the first reply to the last, in multiples of [`SPREAD_UNIT_MS`].
+    spread: u128,
 }
 
 struct Reader {
@@ -115,17 +122,25 @@ impl Reader {
             self.client.connect().await.unwrap();
             self.reads.lock().unwrap().push((Instant::now(), Observation::default()));
             let (reads, circuits) = (self.reads.clone(), circuits.clone());
+            let first_reply = Arc::new(OnceLock::new());
             self.client.observe_link(move |_, message| {
                 let (mut reads, mut circuits) = (reads.lock().unwrap(), circuits.lock().unwrap());
                 match message {
                     AccessMessage::Request { circuit_id, .. } => {
-                        circuits.insert(circuit_id.0, reads.len() - 1);
+                        circuits.insert(circuit_id.0, (reads.len() - 1, first_reply.clone()));
                         reads.last_mut().unwrap().1.request_count += 1;
                     }
                     AccessMessage::Event { circuit_id, event: AccessEvent::Reply(reply) } => {
-                        let observation = &mut reads[circuits[&circuit_id.0]].1;
+                        let (index, first_reply) = &circuits[&circuit_id.0];
+                        let observation = &mut reads[*index].1;
+                        observation.spread =
+                            first_reply.get_or_init(Instant::now).elapsed().as_millis()
+                                / SPREAD_UNIT_MS;
                         observation.reply_count += 1;
                         observation.long_reply_count += usize::from(encode(reply).len() > 1500);
+                    }
+                    AccessMessage::Event { circuit_id, event: AccessEvent::Overdue } => {
+                        reads[circuits[&circuit_id.0].0].1.overdue_count += 1
                     }
                     _ => {}
                 }
@@ -165,6 +180,7 @@ impl Results {
             // A request reaches its member about this long after the start.
             let is_stopped = has_stopped_member(sample, started_at + Duration::from_millis(400));
             let phase = match activation_phase {
+                _ if is_stopped && !has_stopped_member(sample, started_at) => Phase::StoppingMember,
                 _ if is_stopped && !sample.has_listed_member => Phase::UnlistedMember,
                 None if is_stopped => Phase::ListedMember,
                 phase => phase.unwrap_or(Phase::Stable),
@@ -229,10 +245,16 @@ impl Results {
             let mut tally = BTreeMap::<_, usize>::new();
             for it in observations {
                 *tally
-                    .entry((it.request_count, it.reply_count, it.long_reply_count))
+                    .entry((
+                        it.request_count,
+                        it.reply_count,
+                        it.long_reply_count,
+                        it.overdue_count,
+                        it.spread,
+                    ))
                     .or_default() += 1;
             }
-            println!("{phase:?}: (requests, replies, long replies) {tally:?}");
+            println!("{phase:?}: (requests, replies, long replies, overdue, spread) {tally:?}");
         }
     }
 }
@@ -291,6 +313,32 @@ fn no_read_restarts_at_a_join_although_its_guard_delays_updates() {
 }
 
 #[test]
+fn reads_show_no_stopped_member_although_their_guard_delays_updates() {
+    run_scenario(22, 1, async |cluster| {
+        let results = observe_reads(cluster, (16, false), async |cluster| {
+            sleep_s(15).await;
+            let directory = cluster.fetch_directory().await;
+            let is_leaf = |id| directory.get_peer_class(id) == Some(PeerClass::Leaf);
+            let index =
+                cluster.find_peers(|it| it.seat_count > 0 && it.peer_id.is_some_and(is_leaf))[0];
+            let stop = (Instant::now(), cluster.get_status(index).peer_id.unwrap());
+            cluster.kill_peers(&[index]).await;
+            sleep_s(15).await;
+            vec![stop]
+        });
+        for results in results.await {
+            results.print_tallies();
+            let iter_phase = |phase| results.observations.get(&phase).into_iter().flatten();
+            let reads = iter_phase(Phase::UnlistedMember).chain(iter_phase(Phase::ListedMember));
+            let unusual = reads
+                .filter(|it| (it.request_count, it.reply_count, it.long_reply_count) != (9, 9, 7));
+            // Any read can need a hedge.
+            assert!(iter_phase(Phase::UnlistedMember).count() > 2 && unusual.count() <= 2);
+        }
+    });
+}
+
+#[test]
 #[ignore = "prints measurements, and takes minutes"]
 fn measure_handoff_score_of_reads() {
     print_scores(false);
@@ -306,8 +354,8 @@ fn print_scores(is_write: bool) {
     run_scenario(32, 16, async |cluster| {
         let results = observe_reads(cluster, (40, is_write), async |cluster| {
             let mut stops = Vec::new();
-            for _ in 0..6 {
-                sleep_s(50).await;
+            for _ in 0..12 {
+                sleep_s(35).await;
                 let directory = cluster.fetch_directory().await;
                 let is_leaf = |id| directory.get_peer_class(id) == Some(PeerClass::Leaf);
                 let leaves =
@@ -315,7 +363,7 @@ fn print_scores(is_write: bool) {
                 let &index = leaves.choose(&mut rand::rng()).unwrap();
                 stops.push((Instant::now(), cluster.get_status(index).peer_id.unwrap()));
                 cluster.kill_peers(&[index]).await;
-                sleep_s(50).await;
+                sleep_s(35).await;
                 cluster.add_peer(cluster.peers[index].group, None);
             }
             sleep_s(40).await;
@@ -324,7 +372,7 @@ fn print_scores(is_write: bool) {
         for (results, label) in results.await.iter().zip(["no delay", "delayed updates"]) {
             println!("{label}: {:?} departures and joins", results.event_counts);
             results.print_tallies();
-            let is_listed = |phase| phase != Phase::UnlistedMember;
+            let is_listed = |phase| phase > Phase::UnlistedMember;
             println!("top-1 by all but unlisted members: {:.1}%", results.score_phases(is_listed));
             let is_activation = |phase| matches!(phase, Phase::Join(_) | Phase::Departure(_));
             println!("top-1 by activations: {:.1}%", results.score_phases(is_activation));
