@@ -11,6 +11,9 @@ use crate::{
     signature::{SigningKey, VerifyingKey},
 };
 
+/// Starts the ID of a companion. The next 8 bytes are its shard hash.
+const COMPANION_PREFIX: &[u8; 8] = b"\xfetiwa/c\xfe";
+
 /// The hash of a record's public signing key. It has no `Display` and a redacted `Debug`, so it
 /// cannot reach a log by accident.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,6 +23,23 @@ impl RecordId {
     /// Computes the ID of the record that `owner_key` signs for.
     pub fn from_owner_key(owner_key: &VerifyingKey) -> Self {
         Self(hash_value("tiwa/1/record-id", owner_key).0)
+    }
+
+    /// Returns the ID of this record's *companion*: a record of the same owner key in the same shard,
+    /// which members serve only until they vote for this record's release.
+    pub fn to_companion(&self) -> Self {
+        let mut bytes = hash_value("tiwa/2/companion-id", self).0;
+        bytes[..8].copy_from_slice(COMPANION_PREFIX);
+        bytes[8..16].copy_from_slice(&self.compute_shard_hash().to_le_bytes());
+        Self(bytes)
+    }
+
+    /// Returns the number that determines the record's shard.
+    pub fn compute_shard_hash(&self) -> u64 {
+        match self.0.strip_prefix(COMPANION_PREFIX).and_then(<[u8]>::first_chunk) {
+            Some(&bytes) => u64::from_le_bytes(bytes),
+            None => hash_value("tiwa/1/shard", self).to_u64(),
+        }
     }
 
     /// Wraps the output of [`Self::expose_bytes`].
@@ -98,6 +118,17 @@ impl RecordKeys {
         let unused_secret = read_seed.derive_secret("tiwa/1/unused-record-secret", &());
         let read_key = SigningKey::from_secret(read_seed);
         Self { read_key, ..Self::for_reader(record_id, unused_secret) }
+    }
+
+    /// Returns the keys of [`RecordId::to_companion`]. Their `read_key` is the `owner_key`, which marks
+    /// a header as that of a companion.
+    pub fn to_companion(&self) -> Self {
+        Self {
+            record_id: self.record_id.to_companion(),
+            record_secret: self.record_secret.derive_secret("tiwa/2/companion", &()),
+            owner_key: self.owner_key.clone(),
+            read_key: self.owner_key.clone(),
+        }
     }
 
     /// Derives the seed of `read_key`, which decrypts nothing.

@@ -76,8 +76,7 @@ pub fn get_shard(directory: &Directory, record_id: &RecordId) -> ShardId {
 
 /// Returns the shard of `record_id` among `shard_count` shards.
 pub fn compute_shard(shard_count: u32, record_id: &RecordId) -> ShardId {
-    let hash = hash_value("tiwa/1/shard", record_id).to_u64();
-    ShardId((hash % u64::from(shard_count)) as u32)
+    ShardId((record_id.compute_shard_hash() % u64::from(shard_count)) as u32)
 }
 
 /// Computes the configuration that `shard` has once all joins of its [`Placement`] without the peers

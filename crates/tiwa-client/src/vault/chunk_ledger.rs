@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::keys::RecordId;
 
 use super::{
+    companion::Companion,
     root::ChunkSecret,
     tree::{
         manifest::{ChunkSet, Manifest},
@@ -30,6 +31,7 @@ use crate::{RecordKeys, Secret, Version};
 #[derive(Default, Serialize, Deserialize)]
 pub struct ChunkLedger {
     upload: Option<Upload>,
+    /// The secret of a chunk of a sealed root is masked under the key in the record's companion.
     pub chunks: BTreeMap<RecordId, (ChunkSecret, ChunkState)>,
 }
 
@@ -67,6 +69,8 @@ pub struct LatestVersion {
     pub chunks: Arc<ChunkSet>,
     /// Present if that version is a tree whose nodes are all readable.
     pub tree: Option<Arc<SavedTree>>,
+    /// Present if that version is a root whose secret is sealed.
+    pub companion: Option<Companion>,
     pub is_confirmed: bool,
     /// False for an absent record and for a deletion marker.
     pub has_content: bool,
@@ -207,7 +211,14 @@ mod tests {
 
     fn build_version(version: Option<Version>, chunks: &ChunkSet) -> LatestVersion {
         let (has_content, chunks) = (!chunks.is_empty(), Arc::new(chunks.clone()));
-        LatestVersion { version, chunks, tree: None, is_confirmed: true, has_content }
+        LatestVersion {
+            version,
+            chunks,
+            tree: None,
+            companion: None,
+            is_confirmed: true,
+            has_content,
+        }
     }
 
     fn build_marker() -> LatestVersion {

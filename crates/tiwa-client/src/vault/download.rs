@@ -133,7 +133,10 @@ impl Content {
     /// owner's record of exactly that name.
     pub(super) fn derive_distinct_name(&self, file_name: &str) -> Option<String> {
         let Body::Chunked(root) = &self.body else { return None };
-        let digest = hash_value("tiwa/2/distinct-name", &(root.to_content(true), &self.subtree));
+        let digest = hash_value(
+            "tiwa/2/distinct-name",
+            &(root.to_read_only().to_content(true), &self.subtree),
+        );
         (self.own_record.is_none() || self.subtree.is_some() || self.name != file_name)
             .then(|| format!("{:016x}", digest.to_u64()))
     }

@@ -165,7 +165,7 @@ impl Vault {
                 reader.read_record(record_index, cached.as_ref(), hint).await?.unzip();
             self.cache_records(record.clone().map(|record| (record_index, record)).as_slice())?;
             let latest = self
-                .read_root(record_index, record.as_ref(), true, content, PackRetries::Never)
+                .read_root(record_index, record.as_ref(), true, content.into(), PackRetries::Never)
                 .await?;
             file.ledger.forget_chunks(latest.chunks.keys());
             let (moved, _) = self.read_moved_chunks(record_index).await?;
@@ -180,17 +180,51 @@ impl Vault {
                 file.ledger.abandon_upload();
             }
             file.store_ledger()?;
-            let unused = file.ledger.list_unused_chunks();
-            let forget_chunk = |record_id| {
-                file.ledger.chunks.remove(&record_id);
-                file.store_ledger()
-            };
-            self.delete_chunks(unused, on_progress, forget_chunk).await?;
+            Box::pin(self.delete_ledger_chunks(record_index, &mut file, latest, on_progress))
+                .await?;
         }
         Ok(())
     }
 
-    /// Drops this device's write access to the chunks of `root`, which is about to get a release.
+    /// Deletes the unused chunks in `file`, and then the record's companion unless `latest` needs that.
+    async fn delete_ledger_chunks(
+        &self,
+        record_index: u64,
+        file: &mut LedgerFile<'_>,
+        latest: LatestVersion,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(), VaultError> {
+        let mut unused = file.ledger.list_unused_chunks();
+        let mut masked = Vec::from_iter(
+            unused.iter_mut().filter(|(record_id, it)| it.derive_keys().record_id() != *record_id),
+        );
+        let is_companion_needed = latest.companion.is_some();
+        let companion = match latest.companion {
+            None if !masked.is_empty() => self.read_companion(record_index).await?,
+            companion => companion.unwrap_or_default(),
+        };
+        if let Some(key) = &companion.key {
+            masked.iter_mut().for_each(|(record_id, it)| *it = key.mask_secret(record_id, it));
+        }
+        // One masked entry stays until the companion is deleted, so that the next call continues.
+        let last_id = masked.pop().map(|(record_id, _)| *record_id);
+        let mut forget_chunk = |record_id| {
+            file.ledger.chunks.remove(&record_id);
+            file.store_ledger()
+        };
+        let on_deleted = |record_id| match Some(record_id) == last_id {
+            true => Ok(()),
+            false => forget_chunk(record_id),
+        };
+        self.delete_chunks(unused, on_progress, on_deleted).await?;
+        if !is_companion_needed {
+            self.delete_companion(record_index, &companion).await?;
+        }
+        last_id.map_or(Ok(()), forget_chunk)
+    }
+
+    /// Drops this device's write access to the chunks of `root`, which is about to get a release, or
+    /// whose release has fired.
     pub(super) async fn forget_released_chunks(
         &self,
         record_index: u64,
@@ -268,7 +302,7 @@ impl Vault {
             while transfer.has_capacity()
                 && let Some((record_id, secret)) = unused.pop()
             {
-                // A chunk that once had a release does not fit the secret of a later root.
+                // A chunk whose owner secret was lost does not fit that of a later root.
                 match secret.derive_keys().record_id() == record_id {
                     true => transfer.add_job(record_id, ChunkJob::Delete(secret)),
                     false => on_deleted(record_id)?,

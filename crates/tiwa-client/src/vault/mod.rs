@@ -19,6 +19,7 @@ mod checkpoint;
 pub mod chunk_ledger;
 mod clock_offset;
 mod commit_gate;
+mod companion;
 mod consent;
 mod content_copy;
 mod creation;

@@ -16,9 +16,7 @@ use tiwa_crypto::{
 };
 
 use super::{Vault, VaultError, retry::retry_on_conflict};
-use crate::{
-    ClientError, OperationError, Plaintext, ReadHint, ReadValue, RecordKeys, Uncertainty, Version,
-};
+use crate::{Plaintext, RecordKeys, Version};
 
 /// The first 8 bytes of the chunks' IDs, by the record index of the name that got them.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -45,19 +43,9 @@ impl Vault {
         record_index: u64,
     ) -> Result<(MovedChunks, Option<Version>), VaultError> {
         let keys = self.derive_moved_chunks_keys(record_index);
-        let mut result = Box::pin(self.client.read(&keys, ReadHint::None)).await;
-        if let Err(ClientError::Operation {
-            error: OperationError::Unconfirmed(_, Uncertainty::Permanent),
-            ..
-        }) = result
-        {
-            result = Box::pin(self.client.read_unconfirmed(&keys)).await;
-        }
-        let read = self.collect_faults(result, |read| &read.faults)?;
-        let ReadValue::Found(plaintext) = read.value else {
-            return Ok((MovedChunks::default(), read.version));
-        };
-        Ok((decode(&plaintext.content).map_err(|_| VaultError::UnexpectedRecord)?, read.version))
+        let (content, version) = self.read_surviving_content(&keys).await?;
+        let moved = content.map(|it| decode(&it).map_err(|_| VaultError::UnexpectedRecord));
+        Ok((moved.transpose()?.unwrap_or_default(), version))
     }
 
     /// Saves that `target_index` is about to hold `chunk_ids` of the record `record_index`.

@@ -56,7 +56,7 @@ impl Vault {
         };
         let (cached, version) = (cache.records.get(&intent.record_index), get_version(cache));
         let confirm_cache = Box::pin(confirm_cache);
-        let result = match self.build_content(write, cached)? {
+        let result = match self.build_content(write, cached).await? {
             Some((plaintext, _)) if cached.and_then(CachedRecord::as_content).is_none() => {
                 Box::pin(self.create_after_check(plaintext, version, version, true, confirm_cache))
                     .await

@@ -46,9 +46,12 @@ impl Vault {
     /// A new or shortened release is first added to the release index, whose creation takes a storage
     /// token. See also [`Self::build_release_index`].
     ///
-    /// The new version and this device drop the owner keys of any chunks, so nobody can delete those.
+    /// Once it has fired, nobody can delete the chunks of the version.
     pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
+        if let Some(root) = &mut plan.root {
+            self.seal_root(record_index, root).await?;
+        }
         if !plan.age.is_within(MAX_PLAN_AGE) {
             self.check_deadline(&self.derive_keys(record_index), plan.deadline_ms).await?;
         }

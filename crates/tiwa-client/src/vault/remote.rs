@@ -108,6 +108,25 @@ impl Vault {
         }
     }
 
+    /// Reads the content and the version of a record that the index does not cache. If the network has
+    /// lost the latest version, it returns the surviving one.
+    pub(super) async fn read_surviving_content(
+        &self,
+        keys: &RecordKeys,
+    ) -> Result<(Option<Vec<u8>>, Option<Version>), VaultError> {
+        let mut result = Box::pin(self.client.read(keys, ReadHint::None)).await;
+        if let Err(ClientError::Operation {
+            error: OperationError::Unconfirmed(_, Uncertainty::Permanent),
+            ..
+        }) = result
+        {
+            result = Box::pin(self.client.read_unconfirmed(keys)).await;
+        }
+        let read = self.collect_faults(result, |read| &read.faults)?;
+        let ReadValue::Found(plaintext) = read.value else { return Ok((None, read.version)) };
+        Ok((Some(plaintext.content), read.version))
+    }
+
     pub(super) async fn read_surviving_version(
         &self,
         record_index: u64,

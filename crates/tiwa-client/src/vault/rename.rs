@@ -13,6 +13,7 @@ use super::{
     pack_reader::PackRetries,
     release::UnfiredContent,
     root::Root,
+    tree::node::TreeRoot,
     write::WriteBase,
 };
 use crate::{Plaintext, ReadHint, Version, stopwatch::Stopwatch};
@@ -97,11 +98,15 @@ impl Vault {
             record_index,
             Vec::from_iter(self.find_unseen_release(record_index, &record)?),
         )?;
-        let root = Root::from_content(&plaintext.content)?;
-        let content = Some(plaintext.content.clone());
+        let content = Some(plaintext.content.clone()).into();
         let latest = self
             .read_root(record_index, Some(&record), true, content, PackRetries::UntilTimeout)
             .await?;
+        let root = match &latest.tree {
+            Some(tree) => Some(Root::Tree(TreeRoot { sealed_secret: None, ..tree.root.clone() })),
+            None => Root::from_content(&plaintext.content)?,
+        };
+        let shared_root = root.as_ref().map(Root::to_read_only);
         let chunk_ids: BTreeSet<RecordId> = latest.chunks.keys().copied().collect();
         if !chunk_ids.is_empty() {
             self.add_moved_chunks(record_index, target_index, &chunk_ids).await?;
@@ -113,7 +118,7 @@ impl Vault {
         self.update_index(|index| index.add_intent(intent))?;
         let build_plaintext = |content| Plaintext { name: new_name.to_owned(), content };
         let shared = build_plaintext(
-            root.as_ref().map_or(plaintext.content.clone(), |it| it.to_content(true)),
+            shared_root.as_ref().map_or(plaintext.content.clone(), |it| it.to_content(true)),
         );
         let existing = base.index.records.get(&target_index);
         let base_version = existing.map(|existing| existing.version);
@@ -143,7 +148,7 @@ impl Vault {
                     release,
                     info.clone(),
                     shared,
-                    root.clone(),
+                    shared_root,
                 ))
                 .await?;
             }
@@ -159,11 +164,14 @@ impl Vault {
             }
             return Err(error);
         }
-        if let Some(root) = root.filter(|root| root.to_content(true) != plaintext.content) {
+        if let Some(root) = root.filter(|root| root.has_write_access() && !chunk_ids.is_empty()) {
+            let restoration = async {
+                // It must not give the chunks' secret after the new name's release has fired.
+                self.delete_companion(record_index, &latest.companion.unwrap_or_default()).await?;
+                self.restore_write_access(record_index, &chunk_ids, &info, root).await
+            };
             // After a failure, the new name only cannot delete these chunks.
-            let content = build_plaintext(root.to_content(false));
-            let result = self.restore_write_access(record_index, &chunk_ids, &info, content).await;
-            info = result.ok().flatten().unwrap_or(info);
+            info = Box::pin(restoration).await.ok().flatten().unwrap_or(info);
         }
         Ok(info)
     }
@@ -206,14 +214,14 @@ impl Vault {
         }
     }
 
-    /// Saves `plaintext`, a root that can delete `chunk_ids`, over `record`, unless another rename of the
+    /// Saves `root`, which can delete `chunk_ids`, over `record`, unless another rename of the
     /// removed record `source_index` may have taken one of them too.
     async fn restore_write_access(
         &self,
         source_index: u64,
         chunk_ids: &BTreeSet<RecordId>,
         record: &RecordInfo,
-        plaintext: Plaintext,
+        mut root: Root,
     ) -> Result<Option<RecordInfo>, VaultError> {
         let target_index = derive_record_index(&self.seed, &record.name);
         let (mut moved, _) = self.read_moved_chunks(source_index).await?;
@@ -221,7 +229,16 @@ impl Vault {
         if chunk_ids.iter().any(|record_id| moved.has_chunk(record_id)) {
             return Ok(None);
         }
-        let content = Some((plaintext, None));
+        let cached = self.state.load_index()?.records.remove(&target_index);
+        let cached =
+            cached.filter(|it| it.version == record.version).ok_or(VaultError::Contention)?;
+        let draft =
+            cached.as_release().map(|it| self.redraft_release(target_index, it)).transpose()?;
+        if draft.is_some() {
+            self.seal_root(target_index, &mut root).await?;
+        }
+        let content = root.to_content(draft.is_some());
+        let content = Some((Plaintext { name: record.name.clone(), content }, draft));
         Ok(self
             .write_version(target_index, content, Some(record.version), record.is_seen)
             .await?

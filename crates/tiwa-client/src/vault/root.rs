@@ -85,11 +85,32 @@ impl Root {
                 StructuredContent::RootV1(root)
             }
             Self::Tree(mut root) => {
-                root.owner_secret.take_if(|_| has_release);
+                root.owner_secret.take_if(|_| has_release || root.sealed_secret.is_some());
                 StructuredContent::RootV2(root)
             }
         };
         structured.to_bytes()
+    }
+
+    /// Returns a root that grants only read access to the chunks, even with the record's companion.
+    pub fn to_read_only(&self) -> Self {
+        match self.clone() {
+            Self::Stream(mut root) => {
+                root.upload_secret = None;
+                Self::Stream(root)
+            }
+            Self::Tree(root) => {
+                Self::Tree(TreeRoot { owner_secret: None, sealed_secret: None, ..root })
+            }
+        }
+    }
+
+    /// Whether it derives the owner keys of the chunks without the record's companion.
+    pub fn has_write_access(&self) -> bool {
+        match self {
+            Self::Stream(root) => root.upload_secret.is_some(),
+            Self::Tree(root) => root.owner_secret.is_some(),
+        }
     }
 
     /// Returns the total length of the files.
@@ -145,6 +166,12 @@ impl ChunkSecret {
     pub fn to_reference(&self, digest: Digest) -> ChunkReference {
         let record_id = self.derive_keys().record_id();
         ChunkReference { record_id, record_secret: self.derive_record_secret(), digest }
+    }
+
+    /// Returns the XOR with `mask`.
+    pub fn apply_mask(&self, mask: &Secret) -> Self {
+        let (bytes, mask) = (self.0.expose_bytes(), mask.expose_bytes());
+        Self(Secret::from_bytes(std::array::from_fn(|index| bytes[index] ^ mask[index])))
     }
 
     fn derive_record_secret(&self) -> Secret {

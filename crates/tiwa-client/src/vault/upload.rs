@@ -227,8 +227,11 @@ impl Vault {
         if let Some(baseline) = baseline.as_ref().filter(|_| base.needs_merge) {
             is_seen = !writer.merge_entries(baseline, manifest)?;
         }
-        let new_tree = writer.finish_tree(source.is_directory, loss_time_ms)?;
+        let mut new_tree = writer.finish_tree(source.is_directory, loss_time_ms)?;
         upload.finish_chunks(&mut writer).await?;
+        if let Some(tree) = tree.as_ref().filter(|_| new_tree.root.pack_bytes > 0) {
+            new_tree.root.sealed_secret.clone_from(&tree.root.sealed_secret);
+        }
         let chunk_ids = new_tree.manifest.list_chunks(None).into_keys().collect();
         let root = NewRoot { root: Root::Tree(new_tree.root), chunk_ids, merged_digest, is_seen };
         // A merge keeps files of the replaced version, even if they are lost.

@@ -8,6 +8,7 @@ use std::{
 use super::{
     PutMode, Vault, VaultError, check_name,
     chunk_ledger::{LatestVersion, SavedTree},
+    companion::{Companion, CompanionKey},
     index::{CachedRecord, Intent, derive_record_index},
     pack_reader::PackRetries,
     retry::retry_on_conflict,
@@ -26,11 +27,31 @@ pub struct UploadBase {
     pub write_base: Option<WriteBase>,
 }
 
+/// What the caller of [`Vault::read_root`] has already read.
+#[derive(Default)]
+pub struct PrefetchedRoot {
+    pub content: Option<Vec<u8>>,
+    pub companion: Option<Companion>,
+}
+
+impl From<Option<Vec<u8>>> for PrefetchedRoot {
+    fn from(content: Option<Vec<u8>>) -> Self {
+        Self { content, companion: None }
+    }
+}
+
 impl LatestVersion {
     pub(super) fn without_chunks(record: Option<&CachedRecord>, is_confirmed: bool) -> Self {
         let has_content = record.and_then(CachedRecord::as_content).is_some();
         let version = record.map(|record| record.version);
-        Self { version, chunks: Arc::default(), tree: None, is_confirmed, has_content }
+        Self {
+            version,
+            chunks: Arc::default(),
+            tree: None,
+            companion: None,
+            is_confirmed,
+            has_content,
+        }
     }
 }
 
@@ -46,7 +67,10 @@ impl Vault {
     ) -> Result<UploadBase, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         retry_on_conflict((), |()| async move {
-            let (mut base, content) = Box::pin(self.read_base_and_content(name, mode)).await?;
+            let ((mut base, content), companion) = tokio::try_join!(
+                Box::pin(self.read_base_and_content(name, mode)),
+                Box::pin(self.prefetch_companion(record_index))
+            )?;
             let existing = base.index.records.get(&record_index).and_then(CachedRecord::as_content);
             let mut needs_merge = false;
             if let Some(digest) = existing.map(|existing| existing.digest) {
@@ -68,7 +92,13 @@ impl Vault {
             let (record, retries) =
                 (base.index.records.get(&record_index), PackRetries::UntilTimeout);
             let latest = match self
-                .read_root(record_index, record, base.is_confirmed, content, retries)
+                .read_root(
+                    record_index,
+                    record,
+                    base.is_confirmed,
+                    PrefetchedRoot { content, companion },
+                    retries,
+                )
                 .await
             {
                 Err(VaultError::Contention) => return Ok(Continue(())),
@@ -85,6 +115,19 @@ impl Vault {
             Ok(Break(UploadBase { latest, needs_merge, write_base: Some(base) }))
         })
         .await
+    }
+
+    /// Reads the companion if the cached version probably needs it.
+    pub(super) async fn prefetch_companion(
+        &self,
+        record_index: u64,
+    ) -> Result<Option<Companion>, VaultError> {
+        let cached = self.state.load_index()?.records.remove(&record_index);
+        if cached.is_none_or(|it| !it.is_chunked() || it.as_release().is_none() || it.is_fired()) {
+            return Ok(None);
+        }
+        // An absence may precede the root that is read beside it.
+        Ok(self.read_companion(record_index).await.ok().filter(|it| it.key.is_some()))
     }
 
     /// Like [`Self::read_write_base`]. If the cached version is a root, the same read returns the content.
@@ -118,14 +161,14 @@ impl Vault {
     }
 
     /// Lists the chunks of exactly the version `latest`, if that is chunked and confirmed. It downloads
-    /// the `content` unless the caller has it, and fails with [`VaultError::Contention`] if the record
+    /// what the caller has not, and fails with [`VaultError::Contention`] if the record
     /// has another version by now.
     pub(super) async fn read_root(
         &self,
         record_index: u64,
         latest: Option<&CachedRecord>,
         is_confirmed: bool,
-        content: Option<Vec<u8>>,
+        PrefetchedRoot { content, companion }: PrefetchedRoot,
         retries: PackRetries,
     ) -> Result<LatestVersion, VaultError> {
         let mut result = LatestVersion::without_chunks(latest, is_confirmed);
@@ -147,10 +190,28 @@ impl Vault {
         match Root::from_content(&content)? {
             None => {}
             Some(Root::Stream(root)) => result.chunks = root.list_chunks().into(),
-            Some(Root::Tree(root)) => {
-                let read =
-                    Box::pin(self.read_tree(&root, None, Some(record_index), retries)).await?;
-                result.chunks = read.list_chunks(root.owner_secret.as_ref()).into();
+            Some(Root::Tree(mut root)) => {
+                let read_companion = async {
+                    Ok(match (&root.sealed_secret, companion) {
+                        (None, _) => None,
+                        _ if record.is_fired() => Some(Companion::default()),
+                        (_, None) => Some(Box::pin(self.read_companion(record_index)).await?),
+                        (_, companion) => companion,
+                    })
+                };
+                let read_nodes = Box::pin(self.read_tree(&root, None, Some(record_index), retries));
+                let read;
+                (read, result.companion) = tokio::try_join!(read_nodes, read_companion)?;
+                let key = result.companion.as_ref().and_then(|companion| companion.key.as_ref());
+                if result.companion.is_some() {
+                    CompanionKey::open_root(key, &mut root);
+                }
+                let mut chunks = read.list_chunks(root.owner_secret.as_ref());
+                for (record_id, secret) in chunks.iter_mut().filter(|_| key.is_some()) {
+                    *secret =
+                        key.zip(secret.as_ref()).map(|(key, it)| key.mask_secret(record_id, it));
+                }
+                result.chunks = chunks.into();
                 if let TreeRead::Complete(manifest) = read {
                     result.tree = Some(Arc::new(SavedTree { root, manifest }));
                 } else if self.has_later_version(record_index, record.version).await {

@@ -21,13 +21,14 @@ use super::{
     pack_reader::PackRetries,
     retry::retry_on_conflict,
     root::Root,
+    upload_base::PrefetchedRoot,
 };
 use crate::{
     ClientError, OperationError, Plaintext, ReleaseDraft, TokenError, Version, stopwatch::Stopwatch,
 };
 
-/// The removal of a record with a release waits for the write of its catalog entry for 1% of the time
-/// until its deadline, within these limits.
+/// The removal of a record with a release waits for its manifest, and for the write of its catalog
+/// entry, each for 1% of the time until its deadline, within these limits.
 const MIN_CANCELLATION_DELAY: Duration = Duration::from_secs(3);
 const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(60);
 /// After a longer upload, the record is read again before its root is written.
@@ -105,15 +106,6 @@ impl<'a> Change<'a> {
             Self::Deletion(_) => None,
         };
         Intent { record_index, content_digest }
-    }
-
-    fn to_plaintext(self, name: &str, has_release: bool) -> Option<Plaintext> {
-        let content = match self {
-            Self::Inline(content) => content.to_vec(),
-            Self::Chunked(root) => root.root.to_content(has_release),
-            Self::Deletion(_) => return None,
-        };
-        Some(Plaintext { name: name.to_owned(), content })
     }
 
     fn as_root(self) -> Option<&'a NewRoot> {
@@ -276,7 +268,7 @@ impl Vault {
         let base_version = latest.map(|record| record.version);
         // If the record is still unconfirmed after a conflict, that version is unreadable.
         let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
-        let result = match self.build_content(write, latest.filter(|_| is_confirmed))? {
+        let result = match self.build_content(write, latest.filter(|_| is_confirmed)).await? {
             Some((plaintext, None)) if latest.and_then(CachedRecord::as_content).is_none() => {
                 self.create_record(plaintext, base_version, replaced_version, is_seen).await
             }
@@ -320,11 +312,16 @@ impl Vault {
         {
             return Ok(known.clone());
         }
-        // A root with a release gives no write access, and its manifest must not delay a cancellation.
-        if write.change.as_root().is_none() && latest.and_then(CachedRecord::as_release).is_some() {
-            return Ok(LatestVersion::without_chunks(latest, base.is_confirmed));
+        let (prefetched, retries) = (PrefetchedRoot::default(), PackRetries::Never);
+        let read = self.read_root(record_index, latest, base.is_confirmed, prefetched, retries);
+        if write.change.to_kind().is_some() || latest.and_then(CachedRecord::as_release).is_none() {
+            return read.await;
         }
-        self.read_root(record_index, latest, base.is_confirmed, None, PackRetries::Never).await
+        // An unavailable manifest must not stop the cancellation of a release. Its chunks then stay.
+        match timeout(self.compute_cancellation_delay(write.name, &base.index), read).await {
+            Ok(result @ (Ok(_) | Err(VaultError::Contention))) => result,
+            _ => Ok(LatestVersion::without_chunks(latest, base.is_confirmed)),
+        }
     }
 
     /// Whether a write over `latest` needs the record's ledger.
@@ -338,14 +335,25 @@ impl Vault {
     }
 
     /// Returns the content of `write` with the release of `confirmed`, or `None` for a deletion.
-    pub(super) fn build_content(
+    pub(super) async fn build_content(
         &self,
-        write: NamedWrite<'_>,
+        NamedWrite { name, change, intent, .. }: NamedWrite<'_>,
         confirmed: Option<&CachedRecord>,
     ) -> Result<Option<(Plaintext, Option<ReleaseDraft>)>, VaultError> {
         let release = confirmed.and_then(CachedRecord::as_release);
-        let draft = release.map(|release| self.redraft_release(write.intent.record_index, release));
-        Ok(write.change.to_plaintext(write.name, draft.is_some()).zip(Some(draft.transpose()?)))
+        let content = match change {
+            Change::Inline(content) => content.to_vec(),
+            Change::Chunked(NewRoot { root, .. }) => {
+                let mut root = root.clone();
+                if release.is_some() {
+                    self.seal_root(intent.record_index, &mut root).await?;
+                }
+                root.to_content(release.is_some())
+            }
+            Change::Deletion(_) => return Ok(None),
+        };
+        let draft = release.map(|release| self.redraft_release(intent.record_index, release));
+        Ok(Some((Plaintext { name: name.to_owned(), content }, draft.transpose()?)))
     }
 
     /// Updates the intents and the releases after `record` has replaced `base`. It ignores errors,
@@ -385,9 +393,7 @@ impl Vault {
         let entry_write = Box::pin(self.add_removal_entry(name, latest.version));
         if latest.as_release().is_some() {
             // An unavailable entry must not stop the cancellation of a release.
-            let deadline = self.list_cached_deadlines(index).into_iter().find(|it| it.name == name);
-            let delay = Duration::from_millis(deadline.map_or(0, |it| it.remaining_ms) / 100);
-            let delay = delay.clamp(MIN_CANCELLATION_DELAY, MAX_CANCELLATION_DELAY);
+            let delay = self.compute_cancellation_delay(name, index);
             return Ok(matches!(timeout(delay, entry_write).await, Ok(Ok(()))));
         }
         match entry_write.await {
@@ -395,6 +401,13 @@ impl Vault {
             Err(error) if is_transient(&error) && latest.as_content().is_some() => Err(error),
             result => Ok(result.is_ok()),
         }
+    }
+
+    /// Returns how long the removal of `name`, which has a release, waits for another record.
+    fn compute_cancellation_delay(&self, name: &str, index: &Index) -> Duration {
+        let deadline = self.list_cached_deadlines(index).into_iter().find(|it| it.name == name);
+        let delay = Duration::from_millis(deadline.map_or(0, |it| it.remaining_ms) / 100);
+        delay.clamp(MIN_CANCELLATION_DELAY, MAX_CANCELLATION_DELAY)
     }
 
     /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.

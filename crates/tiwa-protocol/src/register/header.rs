@@ -152,6 +152,11 @@ pub enum Uncertainty {
 }
 
 impl Header {
+    /// Whether this is a version of the [companion](RecordId::to_companion) of the record of `owner_key`.
+    pub fn is_companion(&self) -> bool {
+        self.read_key == self.owner_key
+    }
+
     /// Identifies the record, the version, its content and its release. A [`Version`] does not,
     /// because an owner can sign several headers with one.
     pub fn compute_hash(&self) -> Digest {
@@ -172,7 +177,8 @@ impl CarriedVersion {
 impl Proposal {
     /// The record that this is a version of.
     pub fn record_id(&self) -> RecordId {
-        RecordId::from_owner_key(&self.header.owner_key)
+        let record_id = RecordId::from_owner_key(&self.header.owner_key);
+        if self.header.is_companion() { record_id.to_companion() } else { record_id }
     }
 
     /// The version.

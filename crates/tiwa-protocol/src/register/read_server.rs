@@ -222,6 +222,16 @@ impl OpenRecord {
         let fired = state.release.fired_version.filter(|_| !is_missing);
         let version = version.filter(|&version| fired.is_none_or(|fired| fired == version));
         let held = version.and_then(|version| state.find_version(version));
+        // A companion holds what its owner must lose at the firing. See `docs/incremental-saves.md`.
+        if let Some(header) = held.map(|held| &held.proposal.header).filter(|it| it.is_companion())
+        {
+            let key =
+                RecordKey { record_id: RecordId::from_owner_key(&header.owner_key), ..self.key };
+            let main_state = RecordState::load(rows, &key).map_err(ReadError::UnreadableState)?;
+            if main_state.release.get_frozen_version().is_some() {
+                return Err(Refusal::Firing.into());
+            }
+        }
         let part = match held.zip(request.stripe_index) {
             Some((held, stripe_index)) => held
                 .get_part(rows, stripe_index)

@@ -242,6 +242,7 @@ async fn run_model(cluster: &mut Cluster, seed: u64) {
     }
     let Device { vault, directory, .. } = &model.devices[1];
     let (vault, directory) = (vault.clone(), directory.clone());
+    model.assert_no_unused_chunk().await;
     if has_release {
         set_release(&vault, NAME, Duration::from_secs(10)).await;
         sleep_s(30).await;
@@ -263,7 +264,6 @@ async fn run_model(cluster: &mut Cluster, seed: u64) {
             assert!(ledger.chunks.keys().all(|record_id| !needed_ids.contains(record_id)));
         }
     } else {
-        model.assert_no_unused_chunk().await;
         vault.remove(NAME).await.unwrap();
         vault.delete_unused_chunks(&|_| {}).await.unwrap();
         model.assert_no_unused_chunk().await;

@@ -52,6 +52,7 @@ mod release_deadlines;
 mod release_model;
 mod release_outages;
 mod release_timing;
+mod released_chunks;
 mod removed_names;
 mod renames;
 mod restore;

@@ -31,8 +31,11 @@ pub struct TreeRoot {
     /// See [`super::keys::TreeKeys`].
     pub salt: Digest,
     /// Derives the owner keys of the chunks. A root with a release omits it, so that nobody can delete
-    /// them after the firing. A later root then has a new one, which fits only its new chunks.
+    /// them after the firing. If it is lost, the next root has a new one, which fits only its new chunks.
     pub owner_secret: Option<Secret>,
+    /// `owner_secret`, encrypted under the key in the record's companion. A stored root has at most
+    /// one of the two.
+    pub sealed_secret: Option<ByteBuf>,
     /// The Unix time of the latest loss of data after which every pack was written or checked.
     pub checked_at_ms: u64,
     pub entry_count: u32,

@@ -274,6 +274,7 @@ impl TreeWriter {
             digest: self.hash_entries(&manifest.entries, is_directory),
             salt: self.keys.salt,
             owner_secret: Some(self.owner_secret.clone()),
+            sealed_secret: None,
             checked_at_ms,
             entry_count: manifest.entries.len() as u32,
             manifest_bytes: manifest.nodes.iter().map(|blob| u64::from(blob.byte_count)).sum(),

@@ -9,9 +9,7 @@ use tiwa_client::{
 
 use crate::{
     cluster::run_scenario,
-    directory_copies::{Inspector, NAME, save_copy, write_file},
-    interruption::{PASSPHRASE, StoredDevice, generate_bytes, poll_until, save_directory},
-    owner::set_release,
+    interruption::{PASSPHRASE, StoredDevice, poll_until, save_directory},
     removed_names::interrupt_slow_removal,
 };
 
@@ -46,22 +44,5 @@ fn removal_after_a_wipe_deletes_the_chunks_of_an_interrupted_upload() {
         let client = Client::new(vault.network(), &seed);
         let read = client.read(chunk_keys, ReadHint::HeaderOnly).await.unwrap();
         assert!(read.value == ReadValue::NotFound, "known issue: the chunk is orphaned");
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: the unused chunk remains")]
-fn overwrite_of_a_release_deletes_its_unused_chunks() {
-    run_scenario(12, 1, async |cluster| {
-        let ((owner, vault), directory) = (cluster.create_owner(), &cluster.root.path().join(NAME));
-        let inspector = Inspector::new(&vault, &owner.seed);
-        write_file(directory, "photo", &generate_bytes(1, 40_000));
-        save_copy(&vault, directory).await.unwrap();
-        let chunks = inspector.read_manifest(NAME).await.list_chunk_keys();
-        set_release(&vault, NAME, Duration::from_secs(3600)).await;
-        write_file(directory, "photo", &generate_bytes(2, 40_000));
-        save_copy(&vault, directory).await.unwrap();
-        let remaining_ids = inspector.find_existing(&chunks).await;
-        assert!(remaining_ids.is_empty(), "known issue: the unused chunk remains");
     });
 }
