@@ -153,6 +153,18 @@ class Network:
         self.list_storage_peers()[0].run_command("peer export-issuer -o ../coordinator/issuer.toml")
         self.coordinator.run_command(self.propose_change("issuers.toml", "set-issuers issuer.toml"))
 
+    def describe_peers(self) -> dict[str, Any]:
+        """Returns the manifest's fields for a network that is about to stop."""
+        return {
+            "network": self.coordinator.run_command("network status --wait"),
+            "peers": {
+                peer.directory.name: peer.run_command("peer status")["peer_id"]
+                for peer in self.processes
+            },
+            "addresses": self.addresses,
+            "stop_time_unix_s": int(time.time()),
+        }
+
     def replace_peer(self) -> None:
         """Admits a designated machine, which replaces a leaving founder as an authority."""
         departing_peer, joining_peer = self.list_storage_peers()[-1], self.peers[JOINED_PEER_INDEX]
@@ -316,14 +328,8 @@ def main() -> None:
             manifest = {
                 "owners": populate_network(network),
                 "submit_command": network.propose_change("quota.toml", "set-quota group-0 11"),
-                "network": network.coordinator.run_command("network status --wait"),
-                "peers": {
-                    peer.directory.name: peer.run_command("peer status")["peer_id"]
-                    for peer in network.processes
-                },
                 "has_release_indexes": True,
-                "addresses": network.addresses,
-                "stop_time_unix_s": int(time.time()),
+                **network.describe_peers(),
             }
         finally:
             network.stop_peers()

@@ -2,6 +2,7 @@
 
 use std::{future::ready, sync::Arc};
 
+use futures_util::FutureExt;
 use tiwa_crypto::{
     keys::{RecordId, RecordKeys},
     record::Plaintext,
@@ -64,6 +65,10 @@ pub(crate) struct WriteOptions {
     pub may_be_new: bool,
     /// A deletion keeps the record's slot.
     pub keeps_marker: bool,
+    /// Stage a small new record while its token is being fetched.
+    pub defers_token: bool,
+    /// See [`Version::with_tag`].
+    pub tags_version: bool,
 }
 
 /// A successful read.
@@ -259,7 +264,7 @@ impl Client {
         options: WriteOptions,
         commit_barrier: impl Future<Output = ()>,
     ) -> Result<SavedWrite, ClientError> {
-        content.as_ref().map(|(plaintext, _)| plaintext.get_size_class()).transpose()?;
+        let size_class = content.as_ref().map(|(it, _)| it.get_size_class()).transpose()?;
         let activity = self.active_records.open_record(keys.record_id());
         let staging_guard = activity.staging_lock.lock().await;
         match &mut precondition {
@@ -273,8 +278,18 @@ impl Client {
             _ => drop(activity.commit_lock.lock().await),
         }
         let mut driver = self.start_driver(keys.record_id()).await?;
+        let mut deferred_token = None;
         if options.may_be_new || precondition.get_base_version().is_none() {
-            driver.fetch_token(keys.record_id()).await;
+            let mut token = Box::pin(self.fetch_token(keys.record_id()));
+            match token.as_mut().now_or_never() {
+                Some(result) => driver.set_token(result),
+                None if options.defers_token
+                    && size_class.is_some_and(|it| it.stripe_count() == 1) =>
+                {
+                    deferred_token = Some(token)
+                }
+                None => driver.set_token(token.await),
+            }
         }
         let configuration = self.network().get_configuration(&keys.record_id());
         let operation = WriteOperation::with_release(
@@ -288,17 +303,21 @@ impl Client {
         .with_abandoned_version(activity.get_last_staged_version())
         .defer_commit();
         // An unboxed operation enlarges every caller's future, and overflows an unoptimized stack.
-        let mut operation = Box::new(match options.keeps_marker {
-            true => operation.keep_marker(&mut rand::rng()),
-            false => operation,
+        let mut operation = Box::new(match options {
+            WriteOptions { tags_version: true, .. } => operation.tag_versions(&mut rand::rng()),
+            WriteOptions { keeps_marker: true, .. } => operation.keep_marker(&mut rand::rng()),
+            _ => operation,
         });
         // The caller may drop this future while members stage the version.
         activity.set_last_staged_version(operation.version());
+        if let Some(token) = deferred_token {
+            Box::pin(driver.stage_until_token(&mut operation, token)).await?;
+        }
         driver.run_until(&mut *operation, WriteOperation::is_staged).await;
         if operation.is_staged() {
             activity.set_last_staged_version(operation.version());
+            commit_barrier.await;
         }
-        commit_barrier.await;
         let _commit_guard = activity.commit_lock.lock().await;
         if let Some(commit) = operation.allow_commit() {
             activity.set_last_commit(commit.clone());

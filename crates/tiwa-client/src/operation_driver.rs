@@ -9,6 +9,7 @@ use tiwa_protocol::{
         Refusal, Reply, RequestEvent, RequestId, SaveProof, Substitution, WriteOperation,
     },
     time::MonotonicTime,
+    token::StorageToken,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -150,7 +151,7 @@ impl OperationDriver {
             let _ = self.client.commands.send(Command::ReplaceGuard { connected_before });
         }
         if let Some(record_id) = self.admission.poll_token_request() {
-            self.fetch_token(record_id).await;
+            self.set_token(self.client.fetch_token(record_id).await);
         }
         if clock.now() >= self.next_restart_at {
             self.next_restart_at = clock.now() + RESTART_INTERVAL;
@@ -161,8 +162,22 @@ impl OperationDriver {
         true
     }
 
-    pub async fn fetch_token(&mut self, record_id: RecordId) {
-        let result = self.client.fetch_token(record_id).await;
+    /// Stages `operation` unpaid until `token` has arrived, or the operation has ended.
+    pub async fn stage_until_token(
+        &mut self,
+        operation: &mut WriteOperation,
+        token: impl Future<Output = Result<Option<StorageToken>, TokenError>>,
+    ) -> Result<(), TokenError> {
+        self.admission.defer_token();
+        tokio::select! {
+            biased;
+            token = token => self.admission.set_token(token?),
+            () = self.run_until(operation, |_| false) => {}
+        }
+        Ok(())
+    }
+
+    pub fn set_token(&mut self, result: Result<Option<StorageToken>, TokenError>) {
         self.token_error = result.as_ref().err().cloned();
         if let Some(result) = result.transpose() {
             self.admission.set_token(result.ok());

@@ -3,13 +3,11 @@
 //! A new name needs a saved catalog entry before its record. The small files of a batch therefore get
 //! their entries together, and are then written concurrently.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
-
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::time::Instant;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use super::{
     ProgressCallback, PutOptions, RecordInfo, Vault, VaultError,
+    call_window::{CallWindow, NextStep},
     catalog_page::CatalogEntry,
     creation::MAX_OVERLAPPED_BYTES,
     index::{CachedRecord, derive_record_index, normalize_name},
@@ -20,41 +18,9 @@ use crate::{Version, stopwatch::Stopwatch};
 
 /// Most small files that are prepared together, and are in memory.
 const MAX_GROUP_SIZE: usize = 256;
-const FIRST_WINDOW: usize = 4;
-/// Below the client's limit on concurrent operations, which catalog pages need too.
-const MAX_WINDOW: usize = 56;
-/// The window shrinks after a slower call, which keeps the queue of a slow link short.
-const TARGET_LATENCY: Duration = Duration::from_secs(3);
 
 /// Gets the index of one of the paths, and the result of its save.
 pub type ResultCallback<'a> = &'a mut (dyn FnMut(usize, Result<RecordInfo, VaultError>) + Send);
-
-/// Runs calls concurrently, in a window that follows the link's speed.
-struct CallWindow(usize);
-
-impl CallWindow {
-    /// Passes each output to `on_output`, and starts no further call once that has returned false.
-    async fn run_calls<Call: Future>(
-        &mut self,
-        mut calls: impl Iterator<Item = Call>,
-        mut on_output: impl FnMut(Call::Output) -> bool,
-    ) {
-        let (mut running, mut is_continued) = (FuturesUnordered::new(), true);
-        loop {
-            while is_continued
-                && running.len() < self.0
-                && let Some(call) = calls.next()
-            {
-                let started_at = Instant::now();
-                running.push(async move { (call.await, started_at.elapsed()) });
-            }
-            let Some((output, latency)) = running.next().await else { return };
-            let change = if latency < TARGET_LATENCY { 2 } else { -1 };
-            self.0 = self.0.saturating_add_signed(change).clamp(1, MAX_WINDOW);
-            is_continued &= on_output(output);
-        }
-    }
-}
 
 /// Whether the other paths would fail in the same way.
 fn is_general_failure(result: &Result<RecordInfo, VaultError>) -> bool {
@@ -81,7 +47,7 @@ impl Vault {
                 .is_ok_and(|it| it.is_file() && it.len() <= MAX_OVERLAPPED_BYTES as u64)
         };
         let (small, mut others): (Vec<_>, Vec<_>) = (0..paths.len()).partition(is_small);
-        let mut window = CallWindow(FIRST_WINDOW);
+        let mut window = CallWindow::default();
         for group in small.chunks(MAX_GROUP_SIZE) {
             let mut files = Vec::new();
             for &index in group {
@@ -120,10 +86,16 @@ impl Vault {
         window: &mut CallWindow,
         on_result: ResultCallback<'_>,
     ) -> Result<bool, VaultError> {
-        let age = Stopwatch::start();
+        let age = Some(Stopwatch::start());
         let names = Vec::from_iter(files.iter().map(|(_, name, _)| name.as_str()));
         let new_names = self.add_new_names(&names, window).await?;
-        let index = &self.state.load_index()?;
+        let new_files = files.iter().filter(|(_, name, _)| new_names.contains(name.as_str()));
+        let intents = Vec::from_iter(new_files.map(|(_, name, content)| {
+            Change::Inline(content).to_intent(derive_record_index(&self.seed, name))
+        }));
+        // Each save would otherwise write the index for its own intent.
+        let index =
+            &self.update_index(|index| intents.iter().for_each(|it| index.add_intent(*it)))?;
         let new_names = &new_names;
         let calls = files.iter().map(|(path_index, name, content)| {
             Box::pin(async move {
@@ -145,7 +117,7 @@ impl Vault {
         let report_result = |(path_index, result)| {
             is_continued &= !is_general_failure(&result);
             on_result(path_index, result);
-            is_continued
+            if is_continued { NextStep::Continue } else { NextStep::Drain }
         };
         window.run_calls(calls, report_result).await;
         if is_continued && !new_names.is_empty() {
@@ -180,14 +152,18 @@ impl Vault {
         let (mut new_names, mut entries, mut records) = (BTreeSet::new(), Vec::new(), Vec::new());
         let add_read = |(name, absence, result): (_, _, Result<Option<(u64, CachedRecord)>, _>)| {
             // The save of that name reads it again, and reports the error.
-            let Ok(latest) = result else { return !matches!(result, Err(VaultError::Client(_))) };
+            let latest = match result {
+                Err(VaultError::Client(_)) => return NextStep::Drain,
+                Err(_) => return NextStep::Continue,
+                Ok(latest) => latest,
+            };
             if latest.as_ref().is_none_or(|(_, record)| record.as_content().is_none()) {
                 let base_version = latest.as_ref().map_or(absence, |(_, record)| record.version);
                 entries.push(CatalogEntry::new(name, Some(base_version)));
                 new_names.insert(name);
             }
             records.extend(latest);
-            true
+            NextStep::Continue
         };
         window.run_calls(calls, add_read).await;
         self.cache_records(&records)?;

@@ -18,7 +18,7 @@ use super::{
     index::{CachedRecord, CachedValue, Index},
     retry::retry_on_conflict,
 };
-use crate::{Version, client::WriteOptions};
+use crate::{TokenBalance, Version, client::WriteOptions};
 
 /// Stops processes on one device from preempting each other's writes of the last page. Correctness
 /// does not depend on it, so a process continues without it after a timeout.
@@ -26,6 +26,8 @@ const LOCK_FILE_NAME: &str = "catalog.lock";
 const CREATION_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 const REMOVAL_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A device with fewer tokens risks none to save a round trip.
+const MIN_SPARE_TOKENS: usize = 8;
 
 /// A record index and its unreadable version, which the next write of that page must replace.
 type LostVersion = Option<(u64, Version)>;
@@ -242,11 +244,12 @@ impl Vault {
         let mut index = self.state.load_index()?;
         // Other devices take a single entry for closed unless it is the last record, and the claim of
         // an index that another device has taken wastes a token.
-        let needs_scan = index.find_last_page().is_none_or(|(record_index, record)| {
-            record.as_page().is_none()
-                || !is_writable(record)
-                || self.is_in_abandoned_shard(record_index)
-        });
+        let needs_scan = !self.may_claim_first_page(&index)
+            && index.find_last_page().is_none_or(|(record_index, record)| {
+                record.as_page().is_none()
+                    || !is_writable(record)
+                    || self.is_in_abandoned_shard(record_index)
+            });
         if needs_scan {
             index = Box::pin(self.mark_lost_catalog_end()).await?;
             // The name may turn out to exist, and an abandoned version would delay the next writer.
@@ -272,7 +275,9 @@ impl Vault {
                 return Err(VaultError::Rollback);
             }
         }
-        gate.wait_until_open().await;
+        if index.find_catalog_end() > 0 {
+            gate.wait_until_open().await;
+        }
         let (record_index, page) =
             (index.find_catalog_end(), build_page(&index, CatalogPage::default()));
         let attempt = self.write_page(&index, record_index, page, lost_version, gate).await?;
@@ -282,6 +287,16 @@ impl Vault {
             let _ = self.write_record(record_index + 1, marker, None).await;
         }
         Ok(attempt)
+    }
+
+    /// Whether the first page may be staged beside its read. If it exists, that wastes a token.
+    fn may_claim_first_page(&self, index: &Index) -> bool {
+        let has_spare_token = |balance: TokenBalance| {
+            !balance.is_required || balance.available_count > MIN_SPARE_TOKENS
+        };
+        index.iter_catalog().next().is_none()
+            && self.network().list_data_losses().is_empty()
+            && self.client.get_token_balance().is_ok_and(has_spare_token)
     }
 
     /// Seals the latest open page before the last one, so that the next update can close it.
@@ -311,11 +326,22 @@ impl Vault {
     ) -> PageAttempt {
         page.mark_cached_content(index, &self.seed);
         let (cached, gate) = (index.records.get(&record_index), CommitGate::default());
+        let (cached_version, is_last) = (cached.map(|record| record.version), !page.is_sealed);
+        let needs_read = match cached {
+            Some(cached) => self.needs_page_read(record_index, cached),
+            None => self.may_claim_first_page(index),
+        };
+        let commit_barrier = async {
+            gate.wait_until_open().await;
+            if is_last {
+                outer_gate.announce_commit();
+            }
+        };
         let confirm_cache = async {
             let mut newer = None;
-            if let Some(cached) = cached.filter(|it| self.needs_page_read(record_index, it)) {
+            if needs_read {
                 let latest = self.read_catalog_entry(index, record_index).await?;
-                newer = latest.filter(|(_, record)| record.version > cached.version);
+                newer = latest.filter(|(_, record)| Some(record.version) > cached_version);
                 self.cache_records(newer.as_slice())?;
             }
             outer_gate.wait_until_open().await;
@@ -326,10 +352,10 @@ impl Vault {
             record_index,
             encode_catalog_entry(&CachedValue::CatalogPage(page))
                 .map(|plaintext| (plaintext, None)),
-            cached.map(|record| record.version).max(lost_version.map(|(_, version)| version)),
+            cached_version.max(lost_version.map(|(_, version)| version)),
             true,
-            WriteOptions::default(),
-            gate.wait_until_open(),
+            WriteOptions { defers_token: true, ..WriteOptions::default() },
+            commit_barrier,
         );
         let error = match gate.run_write(write, Box::pin(confirm_cache)).await? {
             None => return Ok(Continue(lost_version)),

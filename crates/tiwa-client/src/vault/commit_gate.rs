@@ -22,6 +22,7 @@ const MAX_COMMIT_DELAY: Duration = CONTENTION_TIMEOUT.saturating_sub(Duration::f
 pub struct CommitGate {
     staged: Notify,
     is_open: watch::Sender<bool>,
+    is_committing: watch::Sender<bool>,
 }
 
 impl CommitGate {
@@ -34,6 +35,15 @@ impl CommitGate {
     pub async fn wait_until_open(&self) {
         self.staged.notify_one();
         let _ = self.is_open.subscribe().wait_for(|&is_open| is_open).await;
+    }
+
+    /// Says that the write is staged, and that its commit is being sent.
+    pub fn announce_commit(&self) {
+        self.is_committing.send_replace(true);
+    }
+
+    pub async fn wait_for_commit(&self) {
+        let _ = self.is_committing.subscribe().wait_for(|&is_committing| is_committing).await;
     }
 
     /// Runs `write` beside `check`, and opens the gate if that returns true. Returns `None`, after the

@@ -1,17 +1,24 @@
-//! Overlaps the steps that create a name, so that they take 3 round trips.
+//! Saves a record together with its catalog entry, in the 2 round trips of any write.
 //!
-//! 1. Read the name's record, fetch its token, and stage the catalog's last page with its entry.
-//! 2. Commit the page, and stage the record.
-//! 3. Commit the record.
+//! 1. Read the record, fetch its token, and stage both the record and the catalog's last page.
+//! 2. Commit both.
+//!
+//! The creation succeeds only once both have receipts. After a crash, only the record may exist. Its
+//! version therefore has a tag, and whoever replaces a tagged version first makes sure of the entry.
 
-use std::{convert::Infallible, future::ready};
+use std::convert::Infallible;
+
+use futures_util::future::join;
+use tokio::sync::SetOnce;
 
 use super::{
     Vault, VaultError,
+    catalog_page::CatalogEntry,
     commit_gate::CommitGate,
     index::{CachedRecord, Index, derive_record_index},
+    outage::is_transient,
 };
-use crate::{Plaintext, Version, client::WriteOptions};
+use crate::{ClientError, OperationError, Plaintext, Version, client::WriteOptions};
 
 /// Larger content is staged after the reads and the entry that its commit needs. On a slow link,
 /// their requests would otherwise queue behind it until they time out.
@@ -28,36 +35,17 @@ impl Vault {
         std::future::pending().await
     }
 
-    /// Saves a catalog entry, and then `plaintext` over `base_version`, which has no content.
-    /// `replaced_version` is the write's precondition.
+    /// Saves a catalog entry, and `plaintext` over `base_version`, which has no content. It commits
+    /// nothing unless `check` returns true in time. `replaced_version` is the write's precondition.
     pub(super) async fn create_record(
         &self,
         plaintext: Plaintext,
-        base_version: Option<Version>,
-        replaced_version: Option<Version>,
-        is_seen: bool,
-    ) -> Result<CachedRecord, VaultError> {
-        let creation = self.create_after_check(
-            plaintext,
-            base_version,
-            replaced_version,
-            is_seen,
-            ready(Ok(true)),
-        );
-        Ok(creation.await?.expect("the check is complete before anything is staged"))
-    }
-
-    /// Like [`Self::create_record`], but commits nothing unless `check` returns true in time.
-    pub(super) async fn create_after_check(
-        &self,
-        plaintext: Plaintext,
-        base_version: Option<Version>,
-        replaced_version: Option<Version>,
+        (base_version, replaced_version): (Option<Version>, Option<Version>),
         is_seen: bool,
         check: impl Future<Output = Result<bool, VaultError>>,
     ) -> Result<Option<CachedRecord>, VaultError> {
-        let name = plaintext.name.clone();
-        let record_index = derive_record_index(&self.seed, &name);
+        let name = &plaintext.name;
+        let record_index = derive_record_index(&self.seed, name);
         // The generation must be that of the latest directory.
         self.client.connect().await?;
         // If a concurrent removal erases the entry, the write fails even once its marker is reclaimed.
@@ -65,33 +53,82 @@ impl Vault {
             Version::start_generation(self.get_generation(&self.derive_keys(record_index)));
         let replaced_version = replaced_version.or(Some(absence));
         let (entry_gate, record_gate) = (CommitGate::default(), CommitGate::default());
-        let entry_write =
-            self.add_catalog_entry(&name, base_version.or(replaced_version), &entry_gate);
-        let mut has_entry = false;
+        let has_entry = SetOnce::new();
         let save_entry = Box::pin(async {
-            has_entry = entry_gate.run_write(entry_write, check).await?.transpose()?.is_some();
-            Ok::<_, VaultError>(has_entry)
+            let write =
+                self.add_catalog_entry(name, base_version.or(replaced_version), &entry_gate);
+            let result = entry_gate.run_write(write, check).await.and_then(Option::transpose);
+            let _ = has_entry.set(matches!(result, Ok(Some(()))));
+            result
         });
-        if plaintext.content.len() > MAX_OVERLAPPED_BYTES {
-            save_entry.await?;
-        } else {
+        let content = || Some((plaintext.clone(), None));
+        let save_record = Box::pin(async {
+            if plaintext.content.len() > MAX_OVERLAPPED_BYTES {
+                return Ok(None);
+            }
+            let options =
+                WriteOptions { defers_token: true, tags_version: true, ..WriteOptions::default() };
+            let barrier = record_gate.wait_until_open();
             let write = self.write_with_barrier(
                 record_index,
-                Some((plaintext.clone(), None)),
+                content(),
                 replaced_version,
                 is_seen,
-                WriteOptions::default(),
-                record_gate.wait_until_open(),
+                options,
+                barrier,
             );
-            if let Some(result) = record_gate.run_write(write, save_entry).await? {
-                return result.map(Some);
+            let may_commit = async {
+                tokio::select! {
+                    biased;
+                    has_entry = has_entry.wait() => Ok(*has_entry),
+                    () = entry_gate.wait_for_commit() => Ok(true),
+                }
+            };
+            record_gate.run_write(write, may_commit).await.and_then(Option::transpose)
+        });
+        match join(save_entry, save_record).await {
+            (Ok(Some(())), Ok(None)) => self
+                .write_version(record_index, content(), replaced_version, is_seen)
+                .await
+                .map(Some),
+            (Ok(Some(())), result) => result,
+            (_, Ok(Some(record))) => {
+                let error = OperationError::OutcomeUnknown(record.version);
+                Err(ClientError::Operation { error, faults: Vec::new() }.into())
             }
+            (_, Err(error)) if !error.has_changed_nothing() => Err(error),
+            (entry, _) => entry.map(|_| None),
         }
-        if !has_entry {
-            return Ok(None);
+    }
+
+    /// Adds the catalog entry of the content `record`, if a crash of its creation may have left none.
+    pub(super) async fn restore_missing_entry(
+        &self,
+        record: Option<&CachedRecord>,
+        index: &Index,
+    ) -> Result<(), VaultError> {
+        let record = record.filter(|record| record.version.is_tagged());
+        let Some((name, version)) = record.and_then(|it| Some((it.get_name()?, it.version))) else {
+            return Ok(());
+        };
+        let base_version = Version { counter: version.counter.saturating_sub(1), random: 0 };
+        // An entry of an earlier content may have been erased since this device read its page. A
+        // preempted creation has a higher counter, and at worst gets a second entry.
+        let is_listed = |index: &Index| {
+            index
+                .iter_entries()
+                .any(|(_, it)| it.name == name && it.base_version >= Some(base_version))
+        };
+        let restoration = async {
+            if is_listed(index) || is_listed(&self.refresh_changed_pages().await?) {
+                return Ok(());
+            }
+            self.add_catalog_entries(&[CatalogEntry::new(name, Some(base_version))]).await
+        };
+        match Box::pin(restoration).await {
+            Err(error) if is_transient(&error) => Err(error),
+            // A permanent fault of the catalog, or a lack of tokens, must not stop an overwrite.
+            _ => Ok(()),
         }
-        self.write_version(record_index, Some((plaintext, None)), replaced_version, is_seen)
-            .await
-            .map(Some)
     }
 }

@@ -1,6 +1,9 @@
 //! A device's cache of what it has read from the network and written to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -31,8 +34,8 @@ pub struct Index {
 pub struct CachedRecord {
     pub version: Version,
     pub value: CachedValue,
-    /// Present if this device saved the version.
-    pub proof: Option<StoredProof>,
+    /// Present if this device saved the version. Sharing it makes an index cheap to clone and compare.
+    pub proof: Option<Arc<StoredProof>>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -186,7 +189,7 @@ impl CachedRecord {
             is_directory: matches!(self.value, CachedValue::Root { is_directory: true, .. }),
             version: self.version,
             is_seen: summary.is_seen,
-            proof: self.proof.clone(),
+            proof: self.proof.as_deref().cloned(),
             has_release: self.as_release().is_some(),
             is_fired: self.is_fired(),
             loss: None,

@@ -5,6 +5,7 @@
 //! The local index is only a cache.
 
 mod batch;
+mod call_window;
 // The hidden modules are public for the fuzzer only.
 #[doc(hidden)]
 pub mod catalog;
@@ -51,7 +52,6 @@ mod locked_release;
 mod loss_history;
 mod moved_chunks;
 mod names;
-mod optimistic_write;
 mod outage;
 mod pack_reader;
 mod pack_upload;

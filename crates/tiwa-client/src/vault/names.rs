@@ -44,7 +44,9 @@ impl Vault {
     /// records whose creation or removal they show as incomplete. Unlike [`Self::list`], it may
     /// include a name whose removal another device has started and not completed.
     pub async fn list_names(&self) -> Result<Vec<String>, VaultError> {
-        let names = list_uncertain_names(&self.refresh_changed_pages().await?, &self.seed);
+        let index = self.refresh_changed_pages().await?;
+        let names =
+            list_uncertain_names(&self.list_interrupted_creations(index).await?, &self.seed);
         let is_recovery = self.is_recovery_pending()?;
         let reads_all = is_recovery && names.len() <= MAX_RECOVERY_READ_COUNT;
         let (unread, read): (Vec<_>, Vec<_>) =
@@ -58,6 +60,27 @@ impl Vault {
         let records = self.list_and_recover(list_record_indexes(&read)).await?;
         let names = records.into_iter().map(|record| record.name);
         Ok(Vec::from_iter(BTreeSet::from_iter(names.chain(unread.into_iter().map(|it| it.name)))))
+    }
+
+    /// Adds the entry of each record that an interrupted write of this device has created without one.
+    /// `index` has the latest pages.
+    async fn list_interrupted_creations(&self, index: Index) -> Result<Index, VaultError> {
+        let writes = index.intents.iter().filter(|intent| intent.content_digest.is_some());
+        let mut record_indexes = BTreeSet::from_iter(writes.map(|intent| intent.record_index));
+        if !record_indexes.is_empty() {
+            for name in index.list_catalog_names() {
+                record_indexes.remove(&derive_record_index(&self.seed, &name));
+            }
+        }
+        if record_indexes.is_empty() {
+            return Ok(index);
+        }
+        let record_indexes = Vec::from_iter(record_indexes);
+        let index = self.refresh_surviving_records(record_indexes.clone(), |_, _| Ok(())).await?;
+        for record_index in record_indexes {
+            self.restore_missing_entry(index.records.get(&record_index), &index).await?;
+        }
+        self.state.load_index()
     }
 
     /// Like [`Self::recover_records`], with the cost of [`Self::list_names`] if there are more than

@@ -49,6 +49,8 @@ impl Vault {
     /// Once it has fired, nobody can delete the chunks of the version.
     pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
+        let index = self.state.load_index()?;
+        self.restore_missing_entry(index.records.get(&record_index), &index).await?;
         if let Some(root) = &mut plan.root {
             self.seal_root(record_index, root).await?;
         }

@@ -2,11 +2,12 @@
 
 use std::{future::ready, time::Duration};
 
-use futures_util::{StreamExt, stream};
+use futures_util::FutureExt;
 use rand::seq::SliceRandom;
 
 use super::{
     StoredProof, Vault, VaultError,
+    call_window::{CallWindow, NextStep},
     catalog::decode_catalog_entry,
     index::{
         CachedRecord, CachedRelease, CachedValue, ContentSummary, Firing, Index, Intent,
@@ -19,12 +20,14 @@ use crate::{
     RecordKeys, ReleaseDraft, Uncertainty, Version, client::WriteOptions,
 };
 
-/// Most reads in flight during a listing or a catalog scan.
+/// Most reads in flight during a repair or a catalog scan.
 pub const MAX_CONCURRENT_READS: usize = 8;
 /// A listing updates the index file after this many reads, so an interrupted one resumes.
 const READS_PER_INDEX_UPDATE: usize = 64;
 /// Each of several reads first waits a random time up to this, so that they form no burst.
 const MAX_READ_DELAY_MS: u64 = 1000;
+/// More reads take longer than that delay anyway.
+const MAX_DELAYED_READ_COUNT: usize = 64;
 
 /// Waits before one of `read_count` reads of an owner's records.
 pub async fn delay_read(read_count: usize) {
@@ -197,32 +200,36 @@ impl Vault {
         // Catalog entries are small, and one read may be part of a cancellation.
         let is_queued = read_count > 1 && record_indexes.iter().any(|&it| it >= NAMED_RECORD_BIT);
         let vault = &if is_queued { self.queue_downloads() } else { self.isolate_downloads() };
-        let mut reads = stream::iter(record_indexes)
-            .map(|record_index| async move {
+        let reads = record_indexes.into_iter().map(|record_index| async move {
+            if read_count <= MAX_DELAYED_READ_COUNT {
                 delay_read(read_count).await;
-                match vault.read_latest_version(index, record_index).await {
-                    Err(error) if error.is_data_loss() => {
-                        let has_version =
-                            !matches!(error, VaultError::Lost { has_surviving_version: false });
-                        on_loss(record_index, error)?;
-                        if has_version {
-                            vault.read_surviving_version(record_index).await
-                        } else {
-                            Ok(None)
-                        }
-                    }
-                    result => result,
-                }
-            })
-            .buffer_unordered(MAX_CONCURRENT_READS);
-        let mut records = Vec::new();
-        while let Some(result) = reads.next().await {
-            if result.is_err() || records.len() == READS_PER_INDEX_UPDATE {
-                self.cache_records(&std::mem::take(&mut records))?;
             }
-            records.extend(result?);
-        }
-        self.cache_records(&records)
+            match vault.read_latest_version(index, record_index).await {
+                Err(error) if error.is_data_loss() => {
+                    let has_version =
+                        !matches!(error, VaultError::Lost { has_surviving_version: false });
+                    on_loss(record_index, error)?;
+                    if has_version {
+                        vault.read_surviving_version(record_index).await
+                    } else {
+                        Ok(None)
+                    }
+                }
+                result => result,
+            }
+        });
+        let (mut records, mut first_error) = (Vec::new(), None);
+        let add_read = |read: Result<Option<_>, _>| {
+            let mut result = read.map(|record| records.extend(record));
+            if records.len() == READS_PER_INDEX_UPDATE {
+                result = self.cache_records(&std::mem::take(&mut records)).map(drop);
+            }
+            first_error = result.err();
+            if first_error.is_some() { NextStep::Abort } else { NextStep::Continue }
+        };
+        CallWindow::default().run_calls(reads, add_read).await;
+        let index = self.cache_records(&records)?;
+        first_error.map_or(Ok(index), Err)
     }
 
     /// Saves `plaintext`, or a deletion, unless the record is newer than `base_version`.
@@ -269,7 +276,7 @@ impl Vault {
         base_version: Option<Version>,
         is_seen: bool,
         options: WriteOptions,
-        commit_barrier: impl Future<Output = ()>,
+        commit_barrier: impl Future<Output = ()> + Send,
     ) -> Result<CachedRecord, VaultError> {
         let (plaintext, draft) =
             content.as_ref().map(|(plaintext, draft)| (plaintext, draft.as_ref())).unzip();
@@ -287,12 +294,12 @@ impl Vault {
                 || self.count_successors(record_index) > 0,
             ..options
         };
-        let saved =
-            Box::pin(self.save_with_options(&keys, content, base_version, options, commit_barrier))
-                .await?;
+        // With the concrete type, proving that a caller's future is `Send` exceeds the recursion limit.
+        let write = self.save_with_options(&keys, content, base_version, options, commit_barrier);
+        let saved = write.boxed().await?;
         let version = saved.version();
         let proof = StoredProof { save_proof: saved.proof, configuration: saved.configuration };
-        let mut record = CachedRecord { version, value, proof: Some(proof) };
+        let mut record = CachedRecord { version, value, proof: Some(proof.into()) };
         if is_seen {
             record.mark_seen();
         }

@@ -3,7 +3,7 @@
 //! A name determines its record's keys, so this creates the new record and then removes the old one.
 //! Until the end, neither name can delete a chunk that both hold.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, future::ready};
 
 use tiwa_crypto::{hash::hash_value, keys::RecordId};
 
@@ -125,6 +125,7 @@ impl Vault {
         // A repeat writes again, because a version that was only read can still be replaced.
         let write = match existing.and_then(CachedRecord::as_content) {
             Some(_) => {
+                self.restore_missing_entry(existing, &base.index).await?;
                 self.write_version(
                     target_index,
                     Some((shared.clone(), None)),
@@ -134,8 +135,9 @@ impl Vault {
                 .await
             }
             None => {
-                self.create_record(shared.clone(), base_version, base_version, summary.is_seen)
-                    .await
+                let (versions, check) = ((base_version, base_version), ready(Ok(true)));
+                let creation = self.create_record(shared.clone(), versions, summary.is_seen, check);
+                creation.await.and_then(|created| created.ok_or(VaultError::Contention))
             }
         };
         let created = write

@@ -149,7 +149,8 @@ impl Vault {
                         .get(&record_index)
                         .is_some_and(|it| it.version == record.version)
                     {
-                        let base = WriteBase { index, is_confirmed: true, age: Stopwatch::start() };
+                        let base =
+                            WriteBase { index, is_confirmed: true, age: Some(Stopwatch::start()) };
                         return Ok((base, Some(content)));
                     }
                 }

@@ -1,17 +1,26 @@
 //! Conditional writes of a named record, which never discard content that the owner has not seen.
+//!
+//! The first attempt of a small write stages it over the cached version, beside the record's read. Its
+//! commit waits for that read, so consent, firings and losses are still judged on the true state. If
+//! the cache is outdated, members answer with a conflict and stage nothing.
 
 use std::{
     collections::BTreeSet,
+    future::ready,
     ops::ControlFlow::{self, Break, Continue},
+    sync::OnceLock,
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use tiwa_crypto::{hash::Digest, keys::RecordId};
 use tokio::time::timeout;
 
 use super::{
     Hazard, PutMode, Vault, VaultError, check_name,
     chunk_ledger::{ChunkLedger, LatestVersion},
+    commit_gate::CommitGate,
+    creation::MAX_OVERLAPPED_BYTES,
     index::{
         CachedRecord, ContentSummary, Index, Intent, derive_record_index, hash_content,
         normalize_name,
@@ -24,7 +33,8 @@ use super::{
     upload_base::PrefetchedRoot,
 };
 use crate::{
-    ClientError, OperationError, Plaintext, ReleaseDraft, TokenError, Version, stopwatch::Stopwatch,
+    ClientError, OperationError, Plaintext, ReleaseDraft, TokenError, Version,
+    client::WriteOptions, stopwatch::Stopwatch,
 };
 
 /// The removal of a record with a release waits for its manifest, and for the write of its catalog
@@ -68,7 +78,17 @@ pub struct WriteBase {
     /// Has the record's version, if there is one.
     pub index: Index,
     pub is_confirmed: bool,
-    pub age: Stopwatch,
+    /// The time since the record was read. `None` if `index` is only the device's cache.
+    pub age: Option<Stopwatch>,
+}
+
+/// What the next attempt of a write knows.
+#[derive(Default)]
+struct Retry {
+    /// Replaces the attempt's read.
+    base: Option<WriteBase>,
+    /// The version with which an earlier attempt conflicted.
+    conflicting_version: Option<Version>,
 }
 
 impl WriteBase {
@@ -99,7 +119,7 @@ impl<'a> Change<'a> {
         Some(ContentKind { is_empty, is_directory })
     }
 
-    fn to_intent(self, record_index: u64) -> Intent {
+    pub fn to_intent(self, record_index: u64) -> Intent {
         let content_digest = match self {
             Self::Inline(content) => Some(hash_content(content)),
             Self::Chunked(root) => Some(root.root.get_digest()),
@@ -190,28 +210,22 @@ impl Vault {
         // Remembers an abandoned version, so that the next write does not wait for its commit.
         let record_id = self.derive_keys(intent.record_index).record_id();
         let _activity = self.client.active_records.open_record(record_id);
-        let mut first_base = first_base.filter(|base| base.age.is_within(MAX_BASE_AGE));
-        if first_base.is_none() && self.may_write_optimistically(write, index) {
-            match Box::pin(self.write_optimistically(write, index)).await? {
-                Break(record) => return Ok(record),
-                Continue(base) => first_base = base,
-            }
-        }
+        let is_recent = |base: &WriteBase| base.age.is_some_and(|age| age.is_within(MAX_BASE_AGE));
+        let base = first_base.filter(is_recent).or_else(|| {
+            let build_base = || WriteBase { index: index.clone(), is_confirmed: true, age: None };
+            self.may_stage_over_cache(write, index).then(build_base)
+        });
         let prefetch = self.prefetch_token(name, index);
-        let needs_prefetch = first_base.is_none() && !matches!(change, Change::Deletion(_));
-        // The change may be allowed over the conflicting version too.
-        let state = (ledger_file, first_base, None);
-        let attempts =
-            retry_on_conflict(state, |(ledger_file, base, conflicting_version)| async move {
-                let base = match base {
-                    Some(base) => base,
-                    None => {
-                        self.read_write_base(name, mode, intent.content_digest.is_some()).await?
-                    }
-                };
-                let attempt = self.attempt_change(write, base, conflicting_version, ledger_file);
-                Ok(attempt.await?.map_continue(|version| (ledger_file, None, version)))
-            });
+        let needs_prefetch = base.is_none() && !matches!(change, Change::Deletion(_));
+        let state = (ledger_file, Retry { base, conflicting_version: None });
+        let attempts = retry_on_conflict(state, |(ledger_file, retry)| async move {
+            let base = match retry.base {
+                Some(base) => base,
+                None => self.read_write_base(name, mode, intent.content_digest.is_some()).await?,
+            };
+            let attempt = self.attempt_change(write, base, retry.conflicting_version, ledger_file);
+            Ok(attempt.await?.map_continue(|retry| (ledger_file, retry)))
+        });
         tokio::select! {
             biased;
             never = prefetch, if needs_prefetch => match never {},
@@ -219,14 +233,62 @@ impl Vault {
         }
     }
 
-    /// Writes over `base`. After a conflict it continues with the conflicting version, if that is known.
+    /// Whether `write` is small, and needs no consent if `cache` is up to date.
+    fn may_stage_over_cache(&self, write: NamedWrite<'_>, cache: &Index) -> bool {
+        let cached = cache.records.get(&write.intent.record_index);
+        let vault = Self { consent_handler: None, ..self.clone() };
+        // A listed name without cached content probably has content.
+        let is_predictable = match cached.filter(|record| record.as_content().is_some()) {
+            Some(record) => !record.is_fired(),
+            None => !cache.has_entry(write.name),
+        };
+        matches!(write.change, Change::Inline(content) if content.len() <= MAX_OVERLAPPED_BYTES)
+            && is_predictable
+            && matches!(self.involves_chunks(write.intent.record_index, cached), Ok(false))
+            && vault
+                .authorize_write(cache, write.intent, write.mode, write.change.to_kind(), true)
+                .is_ok()
+    }
+
+    /// Returns whether `write` may be committed over `base`. It reads the record if `base` is only
+    /// cached, and stores that read in `read_base`.
+    async fn prepare_commit(
+        &self,
+        NamedWrite { name, change, mode, intent }: NamedWrite<'_>,
+        base: &WriteBase,
+        read_base: &OnceLock<WriteBase>,
+    ) -> Result<bool, VaultError> {
+        let latest = base.index.records.get(&intent.record_index);
+        let confirm_cache = async {
+            if base.age.is_some() {
+                return Ok(true);
+            }
+            let read = self.read_write_base(name, mode, true).await?;
+            let WriteBase { index, is_confirmed, .. } = read_base.get_or_init(|| read);
+            let version = index.records.get(&intent.record_index).map(|record| record.version);
+            if !is_confirmed || version != latest.map(|record| record.version) {
+                return Ok(false);
+            }
+            self.authorize_write(index, intent, mode, change.to_kind(), true).map(|()| true)
+        };
+        let kept = latest.filter(|_| intent.content_digest.is_some());
+        let (is_current, ()) =
+            tokio::try_join!(confirm_cache, self.restore_missing_entry(kept, &base.index))?;
+        // An intent permits an overwrite, which would discard the merged changes.
+        if is_current && change.as_root().is_none_or(|root| root.is_seen) {
+            self.update_index(|index| index.add_intent(intent))?;
+        }
+        Ok(is_current)
+    }
+
+    /// Writes over `base`, and continues after a conflict.
     async fn attempt_change<'a>(
         &'a self,
         write: NamedWrite<'_>,
         mut base: WriteBase,
         conflicting_version: Option<Version>,
         ledger_file: &mut Option<LedgerFile<'a>>,
-    ) -> Result<ControlFlow<CachedRecord, Option<Version>>, VaultError> {
+    ) -> Result<ControlFlow<CachedRecord, Retry>, VaultError> {
         let NamedWrite { name, change, mode, intent } = write;
         let (record_index, is_confirmed) = (intent.record_index, base.is_confirmed);
         let chunk_ids = change.as_root().map(|root| &root.chunk_ids);
@@ -250,13 +312,16 @@ impl Vault {
         let mut previous_upload = None;
         if let Some(file) = ledger_file {
             previous_upload = match Box::pin(self.read_replaced_version(write, &base, file)).await {
-                Err(VaultError::Contention) => return Ok(Continue(conflicting_version)),
+                Err(VaultError::Contention) => {
+                    return Ok(Continue(Retry { base: None, conflicting_version }));
+                }
                 latest => file.begin_write(&latest?, chunk_ids)?,
             };
         }
-        // An intent permits an overwrite, which would discard the merged changes.
-        if is_seen {
-            self.update_index(|index| index.add_intent(intent))?;
+        let read_base = OnceLock::new();
+        let mut check = Box::pin(self.prepare_commit(write, &base, &read_base)).left_future();
+        if base.age.is_some() {
+            check = ready(Ok(check.await?)).right_future();
         }
         // An upload over an unconfirmed record has no marker as its base.
         let mut keeps_marker = !is_confirmed && ledger_file.is_some();
@@ -270,12 +335,26 @@ impl Vault {
         let replaced_version = base_version.max(conflicting_version.filter(|_| !is_confirmed));
         let result = match self.build_content(write, latest.filter(|_| is_confirmed)).await? {
             Some((plaintext, None)) if latest.and_then(CachedRecord::as_content).is_none() => {
-                self.create_record(plaintext, base_version, replaced_version, is_seen).await
+                let versions = (base_version, replaced_version);
+                Box::pin(self.create_record(plaintext, versions, is_seen, check)).await
             }
-            None if keeps_marker => {
-                self.write_permanent_marker(record_index, replaced_version).await
+            content => {
+                let keeps_marker = keeps_marker && content.is_none();
+                let options = WriteOptions { keeps_marker, ..WriteOptions::default() };
+                let gate = CommitGate::default();
+                let staging = self.write_with_barrier(
+                    record_index,
+                    content,
+                    replaced_version,
+                    is_seen,
+                    options,
+                    gate.wait_until_open(),
+                );
+                gate.run_write(staging, check).await.and_then(Option::transpose)
             }
-            content => self.write_version(record_index, content, replaced_version, is_seen).await,
+        };
+        let Some(result) = result.transpose() else {
+            return Ok(Continue(Retry { base: read_base.into_inner(), conflicting_version }));
         };
         if let (Some(file), Some(_), Err(error)) = (&mut *ledger_file, change.as_root(), &result)
             && error.has_changed_nothing()
@@ -288,12 +367,13 @@ impl Vault {
         }
         let record = match result {
             Err(error) if error.is_conflict() => {
-                return Ok(Continue(error.get_conflicting_version()));
+                let conflicting_version = error.get_conflicting_version();
+                return Ok(Continue(Retry { base: None, conflicting_version }));
             }
             result => result?,
         };
         ledger_file.iter_mut().for_each(|file| file.complete_write(chunk_ids));
-        self.complete_change(write, &base, &record).await;
+        self.complete_change(write, read_base.get().unwrap_or(&base), &record).await;
         Ok(Break(record))
     }
 
@@ -325,7 +405,7 @@ impl Vault {
     }
 
     /// Whether a write over `latest` needs the record's ledger.
-    pub(super) fn involves_chunks(
+    fn involves_chunks(
         &self,
         record_index: u64,
         latest: Option<&CachedRecord>,
@@ -335,7 +415,7 @@ impl Vault {
     }
 
     /// Returns the content of `write` with the release of `confirmed`, or `None` for a deletion.
-    pub(super) async fn build_content(
+    async fn build_content(
         &self,
         NamedWrite { name, change, intent, .. }: NamedWrite<'_>,
         confirmed: Option<&CachedRecord>,
@@ -358,7 +438,7 @@ impl Vault {
 
     /// Updates the intents and the releases after `record` has replaced `base`. It ignores errors,
     /// which must not hide the saved write.
-    pub(super) async fn complete_change(
+    async fn complete_change(
         &self,
         write: NamedWrite<'_>,
         base: &WriteBase,
@@ -486,7 +566,7 @@ impl Vault {
             Box::pin(self.create_successor(name)).await?;
             return Box::pin(self.read_write_base(name, mode, has_content)).await;
         }
-        Ok(WriteBase { index, is_confirmed, age: Stopwatch::start() })
+        Ok(WriteBase { index, is_confirmed, age: Some(Stopwatch::start()) })
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! A new record needs a storage token. For an existing one, the attestations of 5 members replace
 //! it, so no token is stored and no issuer key has to stay valid.
+//!
+//! A member stages a few small records *unpaid*, so that their writers can fetch the tokens meanwhile.
+//! It commits none of them without an admission, and the next handoff drops them.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,6 +26,8 @@ use crate::{
     token::StorageToken,
 };
 
+/// Most unpaid records of one seat. Further writers present their tokens first.
+const MAX_UNPAID_RECORDS: usize = 32;
 const EXISTENCE_DOMAIN: &str = "tiwa/1/record-exists";
 
 /// Permits a member to create state for a record.
@@ -32,6 +37,8 @@ pub enum Admission {
     Token(Box<StorageToken>),
     /// At least 5 members of this configuration, and so an honest one, hold the record.
     Attestations(ConfigurationId, BTreeMap<MemberIndex, Signature>),
+    /// The commit will have the token. It admits only the `Store` of a version with one stripe.
+    Deferred,
 }
 
 /// The variants of [`Request`] that can create state. It keeps that type from being recursive.
@@ -104,21 +111,28 @@ impl Member {
     pub(super) fn attest_record(&self, record: &OpenRecord) -> ReplyBody {
         let value = (record.key.configuration, record.key.record_id);
         let sign_attestation = || self.identity_key.sign_value(EXISTENCE_DOMAIN, &value);
-        ReplyBody::Attestation(record.is_held().then(sign_attestation))
+        ReplyBody::Attestation(self.is_paid(record).then(sign_attestation))
     }
 
+    fn is_paid(&self, record: &OpenRecord) -> bool {
+        let seat = self.seats.get(&record.key.configuration.shard);
+        record.is_held() && seat.is_none_or(|it| !it.unpaid_records.contains(&record.key.record_id))
+    }
+
+    /// Returns whether `request` is admitted only as unpaid.
     pub(super) fn verify_admission(
-        &self,
+        &mut self,
         record: &OpenRecord,
         request: &Request,
         admission: Option<Admission>,
-    ) -> Result<(), Refusal> {
-        let Some(directory) = self.directory.as_deref().filter(|directory| {
-            directory.requires_tokens() && request.is_write() && !record.is_held()
-        }) else {
-            return Ok(());
-        };
+    ) -> Result<bool, Refusal> {
+        let is_required = request.is_write() && !self.is_paid(record);
+        let directory = self.directory.as_deref().filter(|it| is_required && it.requires_tokens());
         let RecordKey { configuration: served_id, record_id } = record.key;
+        let (Some(directory), Some(seat)) = (directory, self.seats.get_mut(&served_id.shard))
+        else {
+            return Ok(false);
+        };
         let is_admitted = match admission {
             None => false,
             Some(Admission::Token(token)) => token.is_valid(directory, &record_id),
@@ -127,12 +141,23 @@ impl Member {
                 if attested_id != served_id || configuration.id != served_id {
                     return Err(Refusal::NotServing);
                 }
-                signatures.len() >= THRESHOLD
+                // The commit of an unpaid version may have reached only one member before a crash.
+                let is_write_back = record.is_held() && matches!(request, Request::Commit(_));
+                signatures.len() >= if is_write_back { 1 } else { THRESHOLD }
                     && signatures.iter().all(|(&member_index, signature)| {
                         is_valid_attestation(&configuration, member_index, &record_id, signature)
                     })
             }
+            Some(Admission::Deferred) => {
+                let is_small = matches!(request, Request::Store(store) if store.authorization.proposal.stripe_count() == 1);
+                let has_room = record.is_held() || seat.unpaid_records.len() < MAX_UNPAID_RECORDS;
+                return (is_small && has_room).then_some(true).ok_or(Refusal::TokenRequired);
+            }
         };
-        is_admitted.then_some(()).ok_or(Refusal::TokenRequired)
+        if !is_admitted {
+            return Err(Refusal::TokenRequired);
+        }
+        seat.unpaid_records.remove(&record_id);
+        Ok(false)
     }
 }

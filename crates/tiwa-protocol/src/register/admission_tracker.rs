@@ -33,6 +33,7 @@ const MAX_FAILURE_COUNT: u8 = 6;
 pub struct AdmissionTracker {
     token: Option<StorageToken>,
     has_requested_token: bool,
+    is_token_deferred: bool,
     has_sent_store: bool,
     has_failed_admission: bool,
     /// The unanswered writes that were sent without an admission.
@@ -56,7 +57,12 @@ struct AttestationRound {
 impl AdmissionTracker {
     /// Supplies the record's token, or `None` if the caller could not get one.
     pub fn set_token(&mut self, token: Option<StorageToken>) {
-        (self.token, self.has_requested_token) = (token, true);
+        (self.token, self.has_requested_token, self.is_token_deferred) = (token, true, false);
+    }
+
+    /// Stages with [`Admission::Deferred`] until [`Self::set_token`], which must precede the commit.
+    pub fn defer_token(&mut self) {
+        self.is_token_deferred = true;
     }
 
     /// Returns the record's ID if a write cannot succeed until [`Self::set_token`] is called.
@@ -88,7 +94,7 @@ impl AdmissionTracker {
             && let Some(record_id) = self.unadmitted_requests.remove(&request_id)
             && event == build_refusal_event()
         {
-            if self.token.is_none() && self.round.is_none() {
+            if self.token.is_none() && self.round.is_none() && !self.is_token_deferred {
                 self.round = Some(AttestationRound::new(record_id, operation.configuration()));
             }
             return self.deferred_requests.push(request_id);
@@ -107,10 +113,15 @@ impl AdmissionTracker {
         if self.round.take_if(|round| round.configuration.id != configuration_id).is_some() {
             self.deferred_requests.clear();
         }
+        // A reader has no token, so it waits for the one attestation that an unpaid version needs.
+        let has_failed = self.round.as_ref().is_some_and(|round| {
+            round.has_failed()
+                && (self.has_sent_store || round.has_attestation_or_no_pending_member())
+        }) && self.poll_token_request().is_none();
+        let min_count = if has_failed && !self.has_sent_store { 1 } else { THRESHOLD };
         let admission = (self.token.clone().map(Box::new).map(Admission::Token))
-            .or_else(|| self.round.as_ref()?.build_admission());
-        let has_failed = self.round.as_ref().is_some_and(AttestationRound::has_failed)
-            && self.poll_token_request().is_none();
+            .or_else(|| self.round.as_ref()?.build_admission(min_count));
+        self.has_failed_admission |= has_failed && admission.is_some() && self.token.is_none();
         // After a round that only lost its requests, the operation's backoff paces the next round.
         let is_inconclusive =
             self.round.take_if(|round| has_failed && round.count_denials() < THRESHOLD).is_some();
@@ -150,8 +161,13 @@ impl AdmissionTracker {
         self.has_sent_store |= matches!(*request, Request::Store(_));
         match admission {
             Some(admission) => *request = request.with_admission(admission.clone()),
-            None => (self.unadmitted_requests)
-                .extend(request.record_id().map(|record_id| (outgoing.request_id, record_id))),
+            None => {
+                (self.unadmitted_requests)
+                    .extend(request.record_id().map(|record_id| (outgoing.request_id, record_id)));
+                if self.is_token_deferred {
+                    *request = request.with_admission(Admission::Deferred);
+                }
+            }
         }
         OutgoingRequest { template: RequestTemplate::Complete(request), ..outgoing }
     }
@@ -206,12 +222,17 @@ impl AttestationRound {
         self.answers.values().flatten().count() + pending.count() < THRESHOLD
     }
 
-    fn build_admission(&self) -> Option<Admission> {
+    fn has_attestation_or_no_pending_member(&self) -> bool {
+        self.answers.values().any(Option::is_some)
+            || !MemberIndex::ALL.into_iter().any(|index| self.is_pending(index))
+    }
+
+    fn build_admission(&self, min_count: usize) -> Option<Admission> {
         let signatures: BTreeMap<_, _> = (self.answers.iter())
             .filter_map(|(&member_index, &answer)| Some((member_index, answer?)))
             .take(THRESHOLD)
             .collect();
-        (signatures.len() == THRESHOLD)
+        (signatures.len() >= min_count)
             .then_some(Admission::Attestations(self.configuration.id, signatures))
     }
 }

@@ -27,6 +27,17 @@ pub struct Version {
 
 impl Version {
     const SEQUENCE_BITS: u32 = 32;
+    const TAG: u16 = 0x7a67;
+
+    /// Returns this version with a tag in `random`, which has a meaning only for the record's owner.
+    pub fn with_tag(self) -> Self {
+        Self { random: self.random & !u64::from(u16::MAX) | u64::from(Self::TAG), ..self }
+    }
+
+    /// Whether it has the tag of [`Self::with_tag`]. One of 65,536 other versions has it too.
+    pub fn is_tagged(self) -> bool {
+        self.random as u16 == Self::TAG
+    }
 
     /// Returns a version below all those of `generation`, and above all those of earlier ones.
     pub fn start_generation(generation: u64) -> Self {

@@ -1,7 +1,7 @@
 //! A storage peer's side of reads and writes, for all its seats.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -80,6 +80,8 @@ pub(super) struct ServedSeat {
     pub uncertainty: ShardUncertainty,
     pub schedule: ReleaseSchedule,
     pub repair_hints: RepairHints,
+    /// The records that were staged with [`super::Admission::Deferred`], and have had no admission since.
+    pub unpaid_records: BTreeSet<RecordId>,
 }
 
 impl ServedSeat {
@@ -140,6 +142,7 @@ impl Member {
                 uncertainty,
                 schedule: Default::default(),
                 repair_hints: Default::default(),
+                unpaid_records: BTreeSet::new(),
             },
         );
     }
@@ -277,7 +280,8 @@ impl Member {
         if request.get_proposal().is_some_and(|proposal| proposal.configuration != configuration) {
             return Err(Refusal::NotServing);
         }
-        self.verify_admission(&record, &request, admission)?;
+        let unpaid_id =
+            self.verify_admission(&record, &request, admission)?.then_some(record.key.record_id);
         let body = match request {
             _ if record.is_frozen_against(&request)? => build_fired_reply(&record.state, None),
             Request::Store(request) => self.handle_store(store, record, request, now),
@@ -298,6 +302,9 @@ impl Member {
                 self.handle_check_in(store, record, (check_in, extension_ms), now)
             }
         }?;
+        if let (Some(seat), ReplyBody::Staged) = (self.seats.get_mut(&configuration.shard), &body) {
+            seat.unpaid_records.extend(unpaid_id);
+        }
         Ok(Reply::Served { configuration, body: Box::new(body) })
     }
 

@@ -92,6 +92,7 @@ pub struct WriteOperation {
     /// The number of the first configuration in which a commit was signed, which fixes the version.
     first_commit_number: Option<u64>,
     is_commit_deferred: bool,
+    tags_versions: bool,
     receipts: BTreeMap<MemberIndex, Receipt>,
     /// The members to which the driver sends no request.
     substituted_members: Vec<PeerId>,
@@ -148,12 +149,11 @@ impl Attempt {
     fn new(
         keys: &RecordKeys,
         content: &Content,
-        counter: u64,
+        version: Version,
         replaces: Option<Version>,
         configuration: &Configuration,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, SizeError> {
-        let version = Version { counter, random: rng.random() };
         let plaintext = match content {
             Content::Plaintext(content) => Some((&content.0, content.1.as_ref())),
             Content::ReclaimableMarker | Content::PermanentMarker => None,
@@ -223,7 +223,7 @@ impl WriteOperation {
             attempt: Attempt::new(
                 &keys,
                 &content,
-                base.counter.saturating_add(1),
+                Version { counter: base.counter.saturating_add(1), random: rng.random() },
                 replaces,
                 &configuration,
                 rng,
@@ -237,6 +237,7 @@ impl WriteOperation {
             commit: None,
             first_commit_number: None,
             is_commit_deferred: false,
+            tags_versions: false,
             receipts: BTreeMap::new(),
             substituted_members: Vec::new(),
             report_recipients: Vec::new(),
@@ -260,6 +261,13 @@ impl WriteOperation {
             self.content = Content::PermanentMarker;
             self.start_attempt(self.version().counter, self.precondition.get_base_version(), rng);
         }
+        self
+    }
+
+    /// Gives every attempt's version a [tag](Version::with_tag). It must precede the first request.
+    pub fn tag_versions(mut self, rng: &mut impl CryptoRng) -> Self {
+        self.tags_versions = true;
+        self.start_attempt(self.version().counter, self.precondition.get_base_version(), rng);
         self
     }
 
@@ -438,8 +446,10 @@ impl WriteOperation {
 
     fn start_attempt(&mut self, counter: u64, replaces: Option<Version>, rng: &mut impl CryptoRng) {
         let configuration = &self.tracker.configuration;
+        let version = Version { counter, random: rng.random() };
+        let version = if self.tags_versions { version.with_tag() } else { version };
         self.attempt =
-            Attempt::new(&self.keys, &self.content, counter, replaces, configuration, rng)
+            Attempt::new(&self.keys, &self.content, version, replaces, configuration, rng)
                 .expect("the first attempt checked the size");
     }
 

@@ -104,22 +104,23 @@ impl MeteredDevice {
     }
 }
 
-/// Returns the round trips of a `get`, an overwrite and a new name.
-async fn count_round_trips(cluster: &Cluster, token_count: u32) -> [u32; 3] {
+/// Returns the round trips of the first name, a `get`, an overwrite, a new name and a removed one.
+async fn count_round_trips(cluster: &Cluster, token_count: u32) -> [u32; 5] {
     let device = MeteredDevice::new(cluster, cluster.create_owner().1);
     let (vault, text) = (&device.vault, &"x".repeat(4000));
     if token_count > 0 {
         add_tokens(cluster, vault, token_count).await;
     }
-    device.measure_cost("first name", save_text(vault, "notes", text)).await;
-    let costs = [
+    let mut costs = vec![
+        device.measure_cost("first name", save_text(vault, "notes", text)).await,
         device.measure_cost("get", read_text(vault, "notes")).await,
         device.measure_cost("overwrite", save_text(vault, "notes", text)).await,
         device.measure_cost("new name", save_text(vault, "draft", text)).await,
     ];
     device.measure_cost("ls", vault.list_names().map(Result::unwrap)).await;
     device.measure_cost("rm", vault.remove("draft").map(Result::unwrap)).await;
-    costs.map(|cost| cost.round_trip_count)
+    costs.push(device.measure_cost("removed name", save_text(vault, "draft", text)).await);
+    std::array::from_fn(|index| costs[index].round_trip_count)
 }
 
 #[test]
@@ -127,6 +128,6 @@ fn small_saves_take_a_fixed_count_of_round_trips() {
     run_scenario(12, 1, async |cluster| {
         let without_tokens = count_round_trips(cluster, 0).await;
         set_issuers(cluster, 1).await;
-        assert_eq!([without_tokens, count_round_trips(cluster, 4).await], [[1, 2, 3]; 2]);
+        assert_eq!([without_tokens, count_round_trips(cluster, 20).await], [[2, 1, 2, 2, 2]; 2]);
     });
 }

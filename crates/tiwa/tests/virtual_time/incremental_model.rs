@@ -242,6 +242,13 @@ async fn run_model(cluster: &mut Cluster, seed: u64) {
     }
     let Device { vault, directory, .. } = &model.devices[1];
     let (vault, directory) = (vault.clone(), directory.clone());
+    if has_release {
+        for seed in [1000, 1001] {
+            write_file(&directory, "photo", &generate_bytes(seed, 40_000));
+            Box::pin(model.save_files(1, None)).await;
+            model.record_chunks().await;
+        }
+    }
     model.assert_no_unused_chunk().await;
     if has_release {
         set_release(&vault, NAME, Duration::from_secs(10)).await;

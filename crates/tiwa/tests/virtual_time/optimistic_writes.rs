@@ -44,7 +44,7 @@ fn creation_of_a_name_that_another_device_has_saved_leaves_nothing() {
         }
         let device = MeteredDevice::new(cluster, laptop.vault);
         let cost = device.measure_cost("new name", save_text(&device.vault, "later", "")).await;
-        assert_eq!(cost.round_trip_count, 3);
+        assert_eq!(cost.round_trip_count, 2);
         let (state, _) = StateDirectory::open(&laptop.state_path, PASSPHRASE).unwrap();
         assert_eq!(state.load_index().unwrap().iter_entries().count(), 3);
     });

@@ -54,8 +54,9 @@ async fn save_names(device: &Device) {
         let keys = RecordKeys::derive(seed, &network_id, record_index);
         let saved = client.write(&keys, plaintext, Precondition::NotNewerThan(None)).await.unwrap();
         let version = saved.version();
-        let proof =
-            Some(StoredProof { save_proof: saved.proof, configuration: saved.configuration });
+        let proof = Some(
+            StoredProof { save_proof: saved.proof, configuration: saved.configuration }.into(),
+        );
         (record_index, CachedRecord { version, value, proof })
     });
     let records: Vec<_> = writes.buffer_unordered(MAX_CONCURRENT_WRITES).collect().await;
