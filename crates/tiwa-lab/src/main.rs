@@ -17,7 +17,10 @@ use tiwa_lab::{
     checker::check_history,
     escrow_loss::print_stall_losses,
     history::read_history,
-    run::{HostsCommand, RunOptions, run_command, start_probes, start_traffic_log},
+    run::{
+        HostsCommand, RunOptions, VaultOptions, run_command, run_vault_command, start_probes,
+        start_traffic_log,
+    },
     simulator::{ChurnScenario, simulate_seeds},
     table::{TableOptions, run_table_command},
 };
@@ -34,6 +37,8 @@ struct Arguments {
 enum Command {
     /// Drives real peers with a workload on an emulated network, and checks every answer.
     Run(RunOptions),
+    /// Times a reporter's tasks through the library that the command line uses, and checks their results.
+    Vault(VaultOptions),
     /// Runs peers and a workload on several machines, over their real network.
     #[command(subcommand)]
     Hosts(HostsCommand),
@@ -83,6 +88,7 @@ enum PeerCommand {
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Run(options) => run_command(&options),
+        Command::Vault(options) => run_vault_command(&options),
         Command::Hosts(command) => command.execute_command(),
         Command::Table(options) => run_table_command(&options),
         Command::Adversary(options) => run_adversary_command(&options),

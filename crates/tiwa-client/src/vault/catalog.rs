@@ -3,7 +3,7 @@
 //! Only listing depends on it. Two invariants make a listing complete:
 //!
 //! - A device claims an index only after it has read or saved a version of every lower one.
-//! - A record is created only after this device holds 7 receipts for a page with its entry. Reading
+//! - A creation succeeds only after this device holds 7 receipts for a page with its entry. Reading
 //!   the entry back is not enough, because a concurrent write can still replace an unsaved page.
 
 use futures_util::future::join_all;

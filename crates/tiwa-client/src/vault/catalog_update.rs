@@ -18,7 +18,7 @@ use super::{
     index::{CachedRecord, CachedValue, Index},
     retry::retry_on_conflict,
 };
-use crate::{TokenBalance, Version, client::WriteOptions};
+use crate::{Version, client::WriteOptions};
 
 /// Stops processes on one device from preempting each other's writes of the last page. Correctness
 /// does not depend on it, so a process continues without it after a timeout.
@@ -244,12 +244,13 @@ impl Vault {
         let mut index = self.state.load_index()?;
         // Other devices take a single entry for closed unless it is the last record, and the claim of
         // an index that another device has taken wastes a token.
-        let needs_scan = !self.may_claim_first_page(&index)
-            && index.find_last_page().is_none_or(|(record_index, record)| {
-                record.as_page().is_none()
-                    || !is_writable(record)
-                    || self.is_in_abandoned_shard(record_index)
-            });
+        let needs_scan =
+            !(self.is_first_page(&index) && !gate.is_open() && self.has_spare_tokens())
+                && index.find_last_page().is_none_or(|(record_index, record)| {
+                    record.as_page().is_none()
+                        || !is_writable(record)
+                        || self.is_in_abandoned_shard(record_index)
+                });
         if needs_scan {
             index = Box::pin(self.mark_lost_catalog_end()).await?;
             // The name may turn out to exist, and an abandoned version would delay the next writer.
@@ -289,14 +290,15 @@ impl Vault {
         Ok(attempt)
     }
 
-    /// Whether the first page may be staged beside its read. If it exists, that wastes a token.
-    fn may_claim_first_page(&self, index: &Index) -> bool {
-        let has_spare_token = |balance: TokenBalance| {
-            !balance.is_required || balance.available_count > MIN_SPARE_TOKENS
-        };
-        index.iter_catalog().next().is_none()
-            && self.network().list_data_losses().is_empty()
-            && self.client.get_token_balance().is_ok_and(has_spare_token)
+    /// Whether the next page is the first, which a read beside its write can confirm instead of a scan.
+    fn is_first_page(&self, index: &Index) -> bool {
+        index.iter_catalog().next().is_none() && self.network().list_data_losses().is_empty()
+    }
+
+    /// Whether a claim may risk a token to save a round trip.
+    fn has_spare_tokens(&self) -> bool {
+        let balance = self.client.get_token_balance();
+        balance.is_ok_and(|it| !it.is_required || it.available_count > MIN_SPARE_TOKENS)
     }
 
     /// Seals the latest open page before the last one, so that the next update can close it.
@@ -329,7 +331,7 @@ impl Vault {
         let (cached_version, is_last) = (cached.map(|record| record.version), !page.is_sealed);
         let needs_read = match cached {
             Some(cached) => self.needs_page_read(record_index, cached),
-            None => self.may_claim_first_page(index),
+            None => self.is_first_page(index),
         };
         let commit_barrier = async {
             gate.wait_until_open().await;

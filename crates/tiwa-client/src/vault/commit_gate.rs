@@ -31,6 +31,10 @@ impl CommitGate {
         Self { is_open: watch::Sender::new(true), ..Self::default() }
     }
 
+    pub fn is_open(&self) -> bool {
+        *self.is_open.borrow()
+    }
+
     /// The write's commit barrier.
     pub async fn wait_until_open(&self) {
         self.staged.notify_one();

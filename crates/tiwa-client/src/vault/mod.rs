@@ -135,6 +135,7 @@ use tiwa_protocol::{directory::PeerId, placement::Configuration};
 pub use transfer::{Progress, ProgressCallback, TransferState};
 pub use update::{CopyUpdate, UpdateOptions};
 pub use upload::PutOptions;
+pub use upload_source::StreamEntry;
 
 use crate::{
     Client, MemberFault, NetworkView, SaveProof, Secret, Version,

@@ -11,8 +11,8 @@ use super::{
 };
 use crate::Secret;
 
-/// A recovery reads the records only if there are at most this many.
-const MAX_RECOVERY_READ_COUNT: usize = 64;
+/// A recovery, or a listing of new records, reads them only if there are at most this many.
+const MAX_NEW_READ_COUNT: usize = 64;
 
 /// A name whose record the cache does not describe with certainty.
 struct UncertainName {
@@ -47,19 +47,28 @@ impl Vault {
         let index = self.refresh_changed_pages().await?;
         let names =
             list_uncertain_names(&self.list_interrupted_creations(index).await?, &self.seed);
-        let is_recovery = self.is_recovery_pending()?;
-        let reads_all = is_recovery && names.len() <= MAX_RECOVERY_READ_COUNT;
+        let reads_all = self.is_recovery_pending()? && names.len() <= MAX_NEW_READ_COUNT;
+        let (records, unread) = self.read_uncertain_names(names, reads_all).await?;
+        let names = records.into_iter().map(|record| record.name);
+        Ok(Vec::from_iter(BTreeSet::from_iter(names.chain(unread.into_iter().map(|it| it.name)))))
+    }
+
+    /// Lists the cached records after it has read `names`. Without `reads_all`, it returns those whose
+    /// content the catalog proves instead of reading them.
+    async fn read_uncertain_names(
+        &self,
+        names: Vec<UncertainName>,
+        reads_all: bool,
+    ) -> Result<(Vec<RecordInfo>, Vec<UncertainName>), VaultError> {
         let (unread, read): (Vec<_>, Vec<_>) =
             names.into_iter().partition(|name| name.content_entry.is_some() && !reads_all);
-        if is_recovery {
+        if self.is_recovery_pending()? {
             let bases = unread.iter().filter_map(|name| {
                 Some((name.record_index, name.content_entry.as_ref()?.base_version?))
             });
             self.store_recovered_creations(&bases.collect())?;
         }
-        let records = self.list_and_recover(list_record_indexes(&read)).await?;
-        let names = records.into_iter().map(|record| record.name);
-        Ok(Vec::from_iter(BTreeSet::from_iter(names.chain(unread.into_iter().map(|it| it.name)))))
+        Ok((self.list_and_recover(list_record_indexes(&read)).await?, unread))
     }
 
     /// Adds the entry of each record that an interrupted write of this device has created without one.
@@ -91,10 +100,24 @@ impl Vault {
     }
 
     /// Like [`Self::list_cached`], with the records that other devices have created. It does not
-    /// show their other changes; [`Self::refresh_record`] does.
+    /// show their other changes; [`Self::refresh_record`] does. If over 64 are new, it leaves them to
+    /// [`Self::list_unread_names`].
     pub async fn list_cached_and_new(&self) -> Result<Vec<RecordInfo>, VaultError> {
         let names = list_uncertain_names(&self.refresh_changed_pages().await?, &self.seed);
-        self.list_and_recover(list_record_indexes(&names)).await
+        let reads_all = names.len() <= MAX_NEW_READ_COUNT;
+        Ok(self.read_uncertain_names(names, reads_all).await?.0)
+    }
+
+    /// Lists the names in the cached catalog whose content this device has not read, in order, without
+    /// using the network.
+    pub fn list_unread_names(&self) -> Result<Vec<String>, VaultError> {
+        let index = self.state.load_index()?;
+        let is_unread = |name: &UncertainName| {
+            let cached = index.records.get(&name.record_index);
+            name.content_entry.is_some() && cached.is_none_or(|it| it.as_content().is_none())
+        };
+        let names = list_uncertain_names(&index, &self.seed).into_iter();
+        Ok(names.filter(is_unread).map(|name| name.name).collect())
     }
 }
 

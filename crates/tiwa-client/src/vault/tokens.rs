@@ -6,7 +6,7 @@ use super::{Vault, VaultError, state::StateDirectory};
 use crate::{ClientError, Invitation, TokenBalance, TokenError, Wallet, WalletStore};
 
 const WALLET_FILE_NAME: &str = "wallet";
-/// Enough for 500 MB. The rest stays on the invitation, for other devices or after a loss.
+/// Enough for about 400 MB. The rest stays on the invitation, for other devices or after a loss.
 const REFILL_TARGET_COUNT: usize = 18 * MAX_BATCH_SIZE;
 
 impl WalletStore for StateDirectory {
@@ -36,8 +36,13 @@ impl Vault {
     ///
     /// Call it when the user asks, not before a save: the issuer sees the invitation and the time.
     pub async fn refill_tokens(&self) -> Result<TokenBalance, VaultError> {
+        self.refill_tokens_to(REFILL_TARGET_COUNT).await
+    }
+
+    /// Like [`Self::refill_tokens`], until the device has `token_count`.
+    pub async fn refill_tokens_to(&self, token_count: usize) -> Result<TokenBalance, VaultError> {
         self.client.connect().await?;
-        Ok(self.client.refill_tokens(REFILL_TARGET_COUNT).await?)
+        Ok(self.client.refill_tokens(token_count).await?)
     }
 
     /// Fails if an upload of `required_count` new records would spend every token and still fail.

@@ -43,11 +43,17 @@ pub struct UpdateOptions {
     pub is_excluded: PathFilter,
     /// If false, a copy that has changed is refused, so that the result equals the record.
     pub keeps_local_changes: bool,
+    /// Whether the copy is saved as a stream, whose next save then merges only later changes.
+    pub is_saved_as_stream: bool,
 }
 
 impl Default for UpdateOptions {
     fn default() -> Self {
-        Self { is_excluded: Arc::new(|_| false), keeps_local_changes: true }
+        Self {
+            is_excluded: Arc::new(|_| false),
+            keeps_local_changes: true,
+            is_saved_as_stream: false,
+        }
     }
 }
 
@@ -203,7 +209,7 @@ impl Vault {
         &self,
         content: &Content,
         directory: &Path,
-        UpdateOptions { is_excluded, keeps_local_changes }: UpdateOptions,
+        UpdateOptions { is_excluded, keeps_local_changes, is_saved_as_stream }: UpdateOptions,
         on_progress: ProgressCallback<'_>,
     ) -> Result<CopyUpdate, VaultError> {
         let keys = self
@@ -288,6 +294,9 @@ impl Vault {
         match partial_baseline {
             // The version stays unread, so the next save merges the excluded changes.
             Some(baseline) => self.state.store_baseline(copy_id, &baseline)?,
+            None if is_saved_as_stream => {
+                self.mark_downloaded(content, &[Some(&directory), None])?
+            }
             None => self.mark_downloaded(content, &[Some(&directory)])?,
         }
         Ok(CopyUpdate { written_paths, removed_paths, kept_paths })

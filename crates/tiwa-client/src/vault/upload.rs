@@ -30,7 +30,7 @@ use super::{
         writer::{MAX_INLINE_FILE_BYTES, TreeWriter},
     },
     upload_base::UploadBase,
-    upload_source::UploadSource,
+    upload_source::{StreamEntry, UploadSource},
     write::{Change, ContentKind, NewRoot},
 };
 use crate::{ReadHint, Secret, Version};
@@ -146,6 +146,21 @@ impl Vault {
         mode: PutMode,
         on_progress: ProgressCallback<'_>,
     ) -> Result<RecordInfo, VaultError> {
+        let add_time =
+            |entry: &DirectoryEntry| StreamEntry { entry: entry.clone(), modified_unix_ms: None };
+        let entries = entries.map(|entries| entries.iter().map(add_time).collect());
+        self.put_dated_stream(name, entries, content, mode, on_progress).await
+    }
+
+    /// Like [`Self::put_stream`], and keeps the modification times of the new and changed `entries`.
+    pub async fn put_dated_stream(
+        &self,
+        name: &str,
+        entries: Option<Vec<StreamEntry>>,
+        content: impl Stream<Item = io::Result<Vec<u8>>> + Send,
+        mode: PutMode,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<RecordInfo, VaultError> {
         let source = UploadSource::from_stream(content.boxed(), entries)?;
         self.put_content(name, source, &mode.into(), on_progress).await
     }
@@ -216,7 +231,7 @@ impl Vault {
         let mut writer = TreeWriter::new(keys, owner_secret, upload_secret, manifest, &missing_ids);
         let mut upload = PackUpload::new(self, Some(&mut file), total_bytes, on_progress);
         source.write_entries(&mut writer, &mut upload).await?;
-        // A stream has no attributes, and dropping them would change every node.
+        // A stream has at most a time in milliseconds, and replacing attributes would change every node.
         if source.is_directory && source.directory.is_none() {
             writer.inherit_attributes(manifest);
         }

@@ -28,6 +28,14 @@ use super::{
 /// What a leaf takes for an entry with one blob, apart from its path and its link target.
 const MAX_ENTRY_OVERHEAD_BYTES: usize = 128;
 
+/// An entry of a directory that is saved from a stream.
+pub struct StreamEntry {
+    /// Its path and length.
+    pub entry: DirectoryEntry,
+    /// Its modification time, if that is known.
+    pub modified_unix_ms: Option<i64>,
+}
+
 pub struct UploadSource<'a> {
     pub is_directory: bool,
     /// Present for a directory on disk.
@@ -47,15 +55,19 @@ pub struct UploadSource<'a> {
 impl<'a> UploadSource<'a> {
     pub fn from_stream(
         files: BoxStream<'a, io::Result<Vec<u8>>>,
-        entries: Option<&[DirectoryEntry]>,
+        entries: Option<Vec<StreamEntry>>,
     ) -> Result<Self, VaultError> {
         let Some(entries) = entries else { return Self::for_file(files, None, false) };
-        let convert_entry = |DirectoryEntry { path, size_bytes }: &DirectoryEntry| SourceEntry {
-            path: path.clone(),
-            kind: size_bytes.map_or(EntryKind::Directory, EntryKind::File),
-            attributes: Attributes::default(),
+        let split_time = |ms: i64| (ms.div_euclid(1000), ms.rem_euclid(1000) as u32 * 1_000_000);
+        let convert_entry = |StreamEntry { entry, modified_unix_ms }| SourceEntry {
+            path: entry.path,
+            kind: entry.size_bytes.map_or(EntryKind::Directory, EntryKind::File),
+            attributes: Attributes {
+                modified_at: modified_unix_ms.map(split_time),
+                ..Attributes::default()
+            },
         };
-        Self::for_directory(files, entries.iter().map(convert_entry).collect())
+        Self::for_directory(files, entries.into_iter().map(convert_entry).collect())
     }
 
     pub async fn open_path(path: &Path, is_excluded: PathFilter) -> Result<Self, VaultError> {

@@ -149,6 +149,17 @@ impl Emulator {
         self.network.lock_peers()[&self.get_peer_ip(peer_index)].access_link.set_limits(limits);
     }
 
+    /// Like [`Self::set_access_link`], for one link that all clients share.
+    pub fn set_client_link(&self, limits: AccessLimits) {
+        self.network.clients.access_link.set_limits(limits);
+    }
+
+    /// Returns the TCP and UDP payload bytes that were sent by clients or to them, lost ones included.
+    pub fn count_client_bytes(&self) -> u64 {
+        let Host { sent_bytes, received_bytes, .. } = &self.network.clients;
+        sent_bytes.load(Ordering::Relaxed) + received_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns the TCP and UDP payload bytes that one peer has sent.
     pub fn count_sent_bytes(&self, peer_index: usize) -> u64 {
         self.network.lock_peers()[&self.get_peer_ip(peer_index)].sent_bytes.load(Ordering::Relaxed)

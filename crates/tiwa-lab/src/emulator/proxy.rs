@@ -47,6 +47,7 @@ pub(super) struct Host {
     /// Hosts reach each other only if this is equal.
     pub partition_id: AtomicUsize,
     pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
     /// The rate at which a slow host sends on each connection, or 0.
     pub slow_bits_per_s: AtomicU64,
     pub access_link: AccessLink,
@@ -174,6 +175,7 @@ impl Direction<'_> {
                     let slow_bits_per_s = self.sender.slow_bits_per_s.load(Ordering::Relaxed);
                     self.queue.set_rate((slow_bits_per_s > 0).then_some(slow_bits_per_s).or(self.bits_per_s));
                     self.sender.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                    self.receiver.received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                     if self.is_delay_suspended.load(Ordering::Relaxed) {
                         self.queue.push_undelayed_bytes(bytes, origin.elapsed());
                     } else {

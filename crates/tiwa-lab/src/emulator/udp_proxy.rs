@@ -194,6 +194,7 @@ impl Network {
         now: Duration,
     ) -> Option<Duration> {
         sender.sent_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
+        receiver.received_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
         if sender.is_partitioned_from(receiver) {
             return None;
         }

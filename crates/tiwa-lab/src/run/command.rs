@@ -203,7 +203,7 @@ pub(super) fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-fn build_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime> {
+pub(super) fn build_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(thread_name).worker_threads(thread_count).enable_all();
     builder.build().context("cannot start the async runtime")

@@ -22,6 +22,7 @@ mod tokens;
 mod usage;
 mod user_releases;
 mod users;
+mod vault;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -50,6 +51,7 @@ use tokio::{runtime::Handle, task::JoinSet, time::Instant};
 use usage::read_peak_rss_bytes;
 use user_releases::get_unix_time_ms;
 use users::{OperationLog, Users};
+pub use vault::{TaskGroup, VaultOptions, run_vault_command};
 
 use crate::{
     checker::check_history,

@@ -15,4 +15,5 @@ mod run;
 mod schedule;
 mod simulator;
 mod stored_state;
+mod vault;
 mod workload;

@@ -113,12 +113,14 @@ impl AdmissionTracker {
         if self.round.take_if(|round| round.configuration.id != configuration_id).is_some() {
             self.deferred_requests.clear();
         }
+        let round = self.round.as_ref().filter(|round| round.has_failed());
         // A reader has no token, so it waits for the one attestation that an unpaid version needs.
-        let has_failed = self.round.as_ref().is_some_and(|round| {
-            round.has_failed()
-                && (self.has_sent_store || round.has_attestation_or_no_pending_member())
-        }) && self.poll_token_request().is_none();
-        let min_count = if has_failed && !self.has_sent_store { 1 } else { THRESHOLD };
+        let unpaid_round =
+            round.filter(|it| !self.has_sent_store && it.count_denials() >= THRESHOLD);
+        let has_failed = round.is_some()
+            && unpaid_round.is_none_or(AttestationRound::has_attestation_or_no_pending_member)
+            && self.poll_token_request().is_none();
+        let min_count = if unpaid_round.is_some() { 1 } else { THRESHOLD };
         let admission = (self.token.clone().map(Box::new).map(Admission::Token))
             .or_else(|| self.round.as_ref()?.build_admission(min_count));
         self.has_failed_admission |= has_failed && admission.is_some() && self.token.is_none();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use tiwa_crypto::{
     encoding::encode,
     envelope::Identity,
-    keys::RecordId,
+    keys::{RecordId, RecordKeys},
     secret::Secret,
     signature::Signature,
     size_class::SizeClass,
@@ -13,7 +13,7 @@ use tiwa_crypto::{
 };
 use tiwa_protocol::{
     overlay::MAX_MESSAGE_BYTES,
-    placement::{ConfigurationId, ShardId},
+    placement::{ConfigurationId, ShardId, compute_shard},
     register::*,
     release::{CheckInOperation, ReleaseDraft},
     time::NetworkClock,
@@ -202,5 +202,82 @@ fn largest_request_of_every_size_class_fits_a_circuit_with_its_admission() {
         .with_admission(Admission::Attestations(configuration, signatures.clone()));
         let length = encode(&request).len();
         assert!(length <= MAX_MESSAGE_BYTES, "{size_class:?} needs {length} bytes");
+    }
+}
+
+impl Committee {
+    fn stage_unpaid(
+        &mut self,
+        version: &EncodedVersion,
+        index: usize,
+    ) -> Result<ReplyBody, Refusal> {
+        let store =
+            self.build_store(&version.proposal, version.get_part(0, MemberIndex::ALL[index]));
+        self.send_request(index, &store.with_admission(Admission::Deferred))
+    }
+}
+
+#[test]
+fn unpaid_version_is_neither_committed_nor_attested() {
+    let (mut committee, issuers) = (Committee::new(), Issuers::new());
+    committee.apply_directory(&issuers);
+    let version = committee.deal_version(1, 1);
+    let commit = committee.build_commit(&version.proposal, None);
+    let no_attestation = Admission::Attestations(committee.configuration.id, BTreeMap::new());
+    for index in 0..9 {
+        assert!(matches!(committee.stage_unpaid(&version, index), Ok(ReplyBody::Staged)));
+        let admissions = [Admission::Deferred, no_attestation.clone()];
+        let requests = admissions.map(|admission| commit.clone().with_admission(admission));
+        for request in requests.iter().chain([&commit]) {
+            assert_eq!(committee.send_request(index, request).unwrap_err(), Refusal::TokenRequired);
+        }
+        let reply = committee.send_request(index, &Request::Attest(committee.keys.record_id()));
+        assert!(matches!(reply, Ok(ReplyBody::Attestation(None))));
+    }
+    assert!(!committee.try_write(0..9, None) && !committee.try_check_in(0..9));
+    assert_eq!(committee.read_value(0..9), Ok(ReadValue::NotFound));
+}
+
+#[test]
+fn member_stages_only_32_small_unpaid_records() {
+    let (mut committee, mut issuers) = (Committee::new(), Issuers::new());
+    committee.apply_directory(&issuers);
+    let large = committee.deal_version(1, TWO_STRIPE_BYTES);
+    assert_eq!(committee.stage_unpaid(&large, 0).unwrap_err(), Refusal::TokenRequired);
+    let (seed, shard_count) = (Secret::from_bytes([9; 32]), issuers.directory.shard_count());
+    let all_keys =
+        (0..).map(|record_index| RecordKeys::derive(&seed, &Default::default(), record_index));
+    let shard = committee.configuration.id.shard;
+    let is_in_shard = |keys: &RecordKeys| compute_shard(shard_count, &keys.record_id()) == shard;
+    let shard_keys = Vec::from_iter(all_keys.filter(is_in_shard).take(34));
+    let stage_record = |committee: &mut Committee, record_index: usize| {
+        committee.keys = shard_keys[record_index].clone();
+        let version = committee.deal_version(1, 1);
+        committee.stage_unpaid(&version, 0).ok().map(|_| version)
+    };
+    assert!((0..31).all(|record_index| stage_record(&mut committee, record_index).is_some()));
+    let version = stage_record(&mut committee, 31).unwrap();
+    let token = Admission::Token(issuers.issue_token(committee.keys.record_id(), 1).into());
+    let commit = committee.build_commit(&version.proposal, None).with_admission(token);
+    assert!(stage_record(&mut committee, 32).is_none());
+    assert!(matches!(committee.send_request(0, &commit), Ok(ReplyBody::Committed(Some(_)))));
+    assert!(
+        stage_record(&mut committee, 32).is_some() && stage_record(&mut committee, 33).is_none()
+    );
+}
+
+#[test]
+fn reader_completes_an_unpaid_version_whose_commit_reached_one_member() {
+    for paid_index in [0, 6] {
+        let (mut committee, mut issuers) = (Committee::new(), Issuers::new());
+        committee.apply_directory(&issuers);
+        let version = committee.deal_version(1, 1);
+        (0..7).for_each(|index| drop(committee.stage_unpaid(&version, index).unwrap()));
+        let token = Admission::Token(issuers.issue_token(committee.keys.record_id(), 1).into());
+        let commit = committee.build_commit(&version.proposal, None).with_admission(token);
+        committee.send_request(paid_index, &commit).unwrap();
+        let read = committee.start_read();
+        let outcome = committee.run_admitted(read, 0..7, None).unwrap();
+        assert_eq!(outcome.value, ReadValue::Found(build_plaintext(1, 1)));
     }
 }

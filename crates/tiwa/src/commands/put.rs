@@ -47,7 +47,7 @@ pub struct Exclusions {
     /// Skip a directory's entries with this name, or with a / this relative path; * and ** match as in
     /// .gitignore
     #[arg(long = "exclude", value_name = "PATTERN")]
-    patterns: Vec<String>,
+    pub patterns: Vec<String>,
 }
 
 impl Exclusions {

@@ -47,6 +47,9 @@ pub struct ListArguments {
     /// Show sizes, as --json does; this reads every record, so peers can tell that they share an owner
     #[arg(long, short)]
     long: bool,
+    /// List only the names, with --json too; this reads no record that the catalog confirms
+    #[arg(long, conflicts_with_all = ["name", "long", "cached", "accept_unconfirmed", "repair"])]
+    short: bool,
     /// List this device's cache without using the network; it may be out of date
     #[arg(long)]
     cached: bool,
@@ -103,7 +106,8 @@ pub async fn get_record(arguments: GetArguments, session: &mut Session) -> Resul
         json["is_directory"] = json!(content.is_directory);
     }
     if (update && output.is_dir()) || vault.is_known_copy(&content, &output) {
-        let options = UpdateOptions { is_excluded, keeps_local_changes: update };
+        let options =
+            UpdateOptions { is_excluded, keeps_local_changes: update, is_saved_as_stream: false };
         let on_progress = create_progress_display("Downloading");
         let result = vault.update_copy(&content, &output, options, &on_progress).await;
         drop(on_progress);
@@ -164,15 +168,17 @@ pub async fn list_records(arguments: ListArguments, session: &mut Session) -> Re
             "There is no loss to acknowledge."
         });
     }
-    if !(is_json
-        || arguments.long
-        || arguments.cached
-        || arguments.accept_unconfirmed
-        || arguments.repair)
+    if arguments.short
+        || !(is_json
+            || arguments.long
+            || arguments.cached
+            || arguments.accept_unconfirmed
+            || arguments.repair)
     {
         let names = vault.list_names().await.context("cannot list the records")?;
         let text = names.iter().map(|name| format!("{}\n", escape_controls(name, &[]))).collect();
-        return Ok(Report { text, json: json!({}) });
+        let records = Value::from_iter(names.iter().map(|name| json!({ "name": name })));
+        return Ok(Report { text, json: json!({ "records": records, "cached": false }) });
     }
     let result = if arguments.cached {
         vault.list_cached()

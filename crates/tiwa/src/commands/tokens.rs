@@ -25,7 +25,11 @@ enum TokensCommand {
         code: Vec<String>,
     },
     /// Fetch further tokens from this device's invitations
-    Refill,
+    Refill {
+        /// Fetch until this device has this many, up to 20000; a new MiB takes about 2.5 [default: about 1000]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..=20_000))]
+        count: Option<u16>,
+    },
 }
 
 pub async fn run_command(arguments: TokensArguments, session: &mut Session) -> Result<Report> {
@@ -36,7 +40,9 @@ pub async fn run_command(arguments: TokensArguments, session: &mut Session) -> R
             check_invitation(&code)?;
             redeem_invitation(session.open_vault()?, &code).await?
         }
-        Some(TokensCommand::Refill) => refill_tokens(session.open_vault()?).await?,
+        Some(TokensCommand::Refill { count }) => {
+            refill_tokens(session.open_vault()?, count).await?
+        }
     };
     Ok(Report { text: describe_balance(balance) + "\n", json: serde_json::to_value(balance)? })
 }
@@ -64,12 +70,15 @@ pub async fn redeem_first_invitation(vault: &Vault, code: Option<&str>) -> Optio
 
 pub async fn redeem_invitation(vault: &Vault, code: &str) -> Result<TokenBalance> {
     vault.add_invitation(code)?;
-    refill_tokens(vault).await
+    refill_tokens(vault, None).await
 }
 
-async fn refill_tokens(vault: &Vault) -> Result<TokenBalance> {
+async fn refill_tokens(vault: &Vault, token_count: Option<u16>) -> Result<TokenBalance> {
     print_progress("Fetching storage tokens...");
-    Ok(vault.refill_tokens().await?)
+    Ok(match token_count {
+        Some(token_count) => vault.refill_tokens_to(token_count.into()).await?,
+        None => vault.refill_tokens().await?,
+    })
 }
 
 fn describe_balance(balance: TokenBalance) -> String {

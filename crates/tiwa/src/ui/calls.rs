@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tiwa_client::vault::RecordInfo;
 use tiwa_client::{
     Vault,
     vault::{ReleaseCode, SignedGenesis, parse_recovery_phrase},
@@ -15,7 +16,7 @@ use super::{
     inbox::mark_read,
     release_plans::{PlanRequest, plan_release, set_release},
     releases::{describe_cached_releases, dismiss_change, publish_report, remove_change},
-    transfers::{ContentSource, list_files, read_text},
+    transfers::{ContentSource, list_files, match_exclusions, read_text},
     unlocked::UnlockedVault,
 };
 use crate::commands::{
@@ -39,6 +40,7 @@ pub enum VaultCall {
     HasNewNames,
     ReadText { source: ContentSource },
     ListFiles { name: String },
+    MatchExclusions { patterns: Vec<String>, paths: Vec<String> },
     RenameRecord { name: String, new_name: String, accepted_warnings: Vec<String> },
     RemoveRecord(RecordRequest),
     CancelTransfer { transfer_id: String },
@@ -115,6 +117,9 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::HasNewNames => return Ok(json!(vault.has_new_names().await?)),
         VaultCall::ReadText { source } => return read_text(vault, &source).await,
         VaultCall::ListFiles { name } => return list_files(vault, &name).await,
+        VaultCall::MatchExclusions { patterns, paths } => {
+            return match_exclusions(patterns, &paths);
+        }
         VaultCall::RenameRecord { name, new_name, accepted_warnings } => {
             Box::pin(attach_consent(vault, accepted_warnings).rename(&name, &new_name)).await?;
             dismiss_change(unlocked, &name);
@@ -223,10 +228,8 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
 
 async fn list_records(vault: &Vault, listing: Listing) -> Result<Value> {
     Ok(match listing {
-        Listing::Cached => vault.list_cached()?.iter().map(describe_record).collect(),
-        Listing::CachedAndNew => {
-            vault.list_cached_and_new().await?.iter().map(describe_record).collect()
-        }
+        Listing::Cached => add_unread_names(vault, &vault.list_cached()?)?,
+        Listing::CachedAndNew => add_unread_names(vault, &vault.list_cached_and_new().await?)?,
         Listing::Confirmed => vault.list().await?.iter().map(describe_record).collect(),
         Listing::Surviving => (vault.list_surviving().await?.iter())
             .map(|(record, is_unconfirmed)| {
@@ -236,6 +239,14 @@ async fn list_records(vault: &Vault, listing: Listing) -> Result<Value> {
             })
             .collect(),
     })
+}
+
+/// Describes `records` and the names that this device has not read, in the order of their names.
+fn add_unread_names(vault: &Vault, records: &[RecordInfo]) -> Result<Value> {
+    let unread = vault.list_unread_names()?.into_iter();
+    let unread = unread.map(|name| (name.clone(), json!({ "name": name, "is_unread": true })));
+    let rows = unread.chain(records.iter().map(|it| (it.name.clone(), describe_record(it))));
+    Ok(std::collections::BTreeMap::from_iter(rows).into_values().collect())
 }
 
 fn save_contact(vault: &Vault, request: ContactRequest) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Uploads from a request body, and downloads into the output directory.
 
-use std::{io, time::Duration};
+use std::{io, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, BodyDataStream};
@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use tiwa_client::{
     Vault,
     vault::{
-        Content, DirectoryEntry, Progress, PutMode, RecordInfo, TransferState, VaultError,
-        verify_second_pass,
+        Content, DirectoryEntry, Progress, PutMode, RecordInfo, StreamEntry, TransferState,
+        UpdateOptions, VaultError, verify_second_pass,
     },
 };
 
@@ -24,7 +24,7 @@ use super::{
     inbox::{find_release, mark_read},
     unlocked::UnlockedVault,
 };
-use crate::commands::{profile::Profile, records::describe_record};
+use crate::commands::{profile::Profile, put::Exclusions, records::describe_record};
 
 const MAX_TRANSFER_COUNT: usize = 8;
 /// Holds the JSON of the largest directory listing.
@@ -46,6 +46,9 @@ pub enum ContentSource {
 pub struct DownloadRequest {
     transfer_id: String,
     source: ContentSource,
+    /// Whether to update the directory of that name in the output directory, instead of adding a copy.
+    #[serde(default)]
+    is_update: bool,
 }
 
 #[derive(Deserialize)]
@@ -56,11 +59,18 @@ pub struct UploadHeader {
     /// The length of the file, or the total of the directory's files.
     size_bytes: u64,
     /// `None` for a file.
-    entries: Option<Vec<DirectoryEntry>>,
+    entries: Option<Vec<UploadEntry>>,
     #[serde(default)]
     accepted_warnings: Vec<String>,
     #[serde(default)]
     is_release_shown: bool,
+}
+
+#[derive(Deserialize)]
+struct UploadEntry {
+    #[serde(flatten)]
+    entry: DirectoryEntry,
+    modified_unix_ms: Option<i64>,
 }
 
 /// One line with an [`UploadHeader`], and then the content twice, because a browser does not
@@ -177,7 +187,10 @@ pub async fn upload_content(unlocked: &UnlockedVault, body: &mut UploadBody) -> 
     let content = verify_second_pass(passes, size_bytes).boxed();
     let mode = if overwrite { PutMode::Overwrite } else { PutMode::Create };
     let on_progress = |progress| transfer.publish_progress(progress);
-    let upload = vault.put_stream(&name, entries.as_deref(), content, mode, &on_progress);
+    let convert_entry =
+        |UploadEntry { entry, modified_unix_ms }| StreamEntry { entry, modified_unix_ms };
+    let entries = entries.map(|entries| Vec::from_iter(entries.into_iter().map(convert_entry)));
+    let upload = vault.put_dated_stream(&name, entries, content, mode, &on_progress);
     let result = Abortable::new(upload, registration)
         .await
         .ok()
@@ -201,10 +214,41 @@ pub async fn list_files(vault: &Vault, name: &str) -> Result<Value> {
         .collect())
 }
 
+/// Returns whether `tiwa put --exclude` with `patterns` skips each of the relative `paths`.
+pub fn match_exclusions(patterns: Vec<String>, paths: &[String]) -> Result<Value> {
+    let is_excluded = Exclusions { patterns }.build_filter()?;
+    let is_skipped = |path: &String| {
+        Path::new(path).ancestors().any(|it| !it.as_os_str().is_empty() && is_excluded(it))
+    };
+    Ok(paths.iter().map(is_skipped).collect())
+}
+
+/// Updates the copy of `source` in the output directory, and keeps its local changes.
+async fn update_copy(transfer: &ActiveTransfer<'_>, source: &ContentSource) -> Result<Value> {
+    let UnlockedVault { vault, output_directory, .. } = transfer.unlocked;
+    let content = source.open_content(vault).await?;
+    let path = output_directory.join(content.get_file_name());
+    ensure!(vault.is_known_copy(&content, &path), "{path:?} is no copy of it; download it first");
+    let on_progress = |progress| transfer.publish_progress(progress);
+    let options = UpdateOptions { is_saved_as_stream: true, ..UpdateOptions::default() };
+    let update = vault.update_copy(&content, &path, options, &on_progress).await?;
+    Ok(json!({
+        "path": path.to_string_lossy(),
+        "written_count": update.written_paths.len(),
+        "removed_count": update.removed_paths.len(),
+        "kept_count": update.kept_paths.len(),
+    }))
+}
+
 /// Returns the new paths. The same request resumes a failed or cancelled download.
 pub async fn download_content(unlocked: &UnlockedVault, request: DownloadRequest) -> Result<Value> {
     let UnlockedVault { vault, output_directory, .. } = unlocked;
     let (transfer, registration) = ActiveTransfer::register(unlocked, request.transfer_id)?;
+    if request.is_update {
+        let update =
+            Abortable::new(Box::pin(update_copy(&transfer, &request.source)), registration);
+        return update.await.ok().context("cancelled; update the copy again to complete it")?;
+    }
     let download = async {
         let content = request.source.open_content(vault).await?;
         let on_progress = |progress| transfer.publish_progress(progress);

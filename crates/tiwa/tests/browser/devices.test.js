@@ -1,31 +1,22 @@
 // A record's release is changed on another device, or by the command line, while the page is open.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import path from "node:path";
 
 import { getVariable } from "./device.js";
-import { defineStep, rootDirectory, startDevice, writeInput } from "./scenario.js";
+import {
+  defineStep,
+  PASSPHRASE,
+  rootDirectory,
+  runCommand,
+  startDevice,
+  writeInput,
+} from "./scenario.js";
 
 const NAME = "story.txt";
-const PASSPHRASE = "test passphrase";
 const [laptopHome, desktopHome] = ["laptop", "desktop"].map((name) =>
   path.join(rootDirectory, `${name}-home`),
 );
-
-/**
- * @param {string} home
- * @param {string[]} commandArguments
- * @param {string} [input]
- */
-function runCommand(home, commandArguments, input) {
-  const env = { TIWA_HOME: home, TIWA_PASSPHRASE_FILE: writeInput("passphrase", PASSPHRASE) };
-  const executable = getVariable("TIWA_TEST_EXECUTABLE");
-  const allArguments = [...commandArguments, "--json", "--yes"];
-  return JSON.parse(
-    execFileSync(executable, allArguments, { env, input, stdio: "pipe" }).toString(),
-  );
-}
 
 const initArguments = ["init", "--network", getVariable("TIWA_TEST_NETWORK_FILE")];
 const invitation = getVariable("TIWA_TEST_SMALL_INVITATION");

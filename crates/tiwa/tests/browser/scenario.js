@@ -1,6 +1,7 @@
 // One browser and one temporary directory for a test file, whose steps build on each other.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
@@ -8,6 +9,7 @@ import { after, test } from "node:test";
 
 import { Device, getVariable, launchBrowser } from "./device.js";
 
+export const PASSPHRASE = "test passphrase";
 export const rootDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "tiwa-"));
 export const inputDirectory = path.join(rootDirectory, "input");
 export const browser = await launchBrowser(rootDirectory);
@@ -34,7 +36,7 @@ export async function startDevice(name, stateDirectory) {
 /** Unlocks the state that `browser.rs` has prepared. */
 export async function startPreparedDevice() {
   const device = await startDevice("prepared", getVariable("TIWA_TEST_PREPARED_HOME"));
-  await device.fillFields({ Passphrase: "test passphrase" });
+  await device.fillFields({ Passphrase: PASSPHRASE });
   await device.clickButtons("Unlock", "Later", "Records");
   return device;
 }
@@ -72,4 +74,19 @@ export function writeInput(name, content) {
   fs.mkdirSync(path.dirname(inputPath), { recursive: true });
   fs.writeFileSync(inputPath, content);
   return inputPath;
+}
+
+/**
+ * Runs `tiwa`, and returns its JSON output.
+ * @param {string} home
+ * @param {string[]} commandArguments
+ * @param {string} [input]
+ */
+export function runCommand(home, commandArguments, input) {
+  const env = { TIWA_HOME: home, TIWA_PASSPHRASE_FILE: writeInput("passphrase", PASSPHRASE) };
+  const executable = getVariable("TIWA_TEST_EXECUTABLE");
+  const allArguments = [...commandArguments, "--json", "--yes"];
+  return JSON.parse(
+    execFileSync(executable, allArguments, { env, input, stdio: "pipe" }).toString(),
+  );
 }

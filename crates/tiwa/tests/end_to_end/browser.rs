@@ -94,3 +94,10 @@ fn page_shows_that_the_network_is_busy() {
     limit_capacity(&network);
     assert!(run_test_file(&network, &device, "busy"));
 }
+
+#[test]
+#[ignore = "needs Node.js and Chromium; scripts/test installs them and runs this test"]
+fn page_edits_a_directory_among_many_names() {
+    let network = TestNetwork::start();
+    assert!(run_test_file(&network, &network.create_owner().0, "directories"));
+}

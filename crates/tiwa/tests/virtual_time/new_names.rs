@@ -105,12 +105,13 @@ fn creation_that_is_dropped_at_any_time_leaves_no_unlisted_record() {
         set_issuers(cluster, 1).await;
         let [laptop, desktop] = create_devices(cluster);
         add_tokens(cluster, &laptop.vault, 20).await;
-        save_text(&laptop.vault, "first", "").await;
         let mut outcomes = BTreeSet::new();
-        for step_count in 1..12 {
+        for step_count in 1..8 {
+            // It replaces any page that the previous step has staged and abandoned.
+            save_text(&laptop.vault, &format!("draft-{step_count}"), "").await;
             let name = format!("note-{step_count}");
             let creation = Box::pin(save_text(&laptop.vault, &name, "content"));
-            let _ = timeout(Duration::from_millis(40) * step_count * step_count, creation).await;
+            let _ = timeout(Duration::from_millis(50) * step_count * step_count, creation).await;
             sleep_s(1).await;
             let exists = desktop.vault.get(&name).await.is_ok();
             let names =

@@ -237,6 +237,6 @@ fn stored_format_matches_snapshot() {
     let content = Root::Tree(store.save_files(&files, rng)).to_content(false);
     assert_eq!(
         format!("{:?}", hash_value("snapshot", &content)),
-        "ee5cfcb8f08b43fa054d5fb4b58995d4854b25828ad71db6e5f4bffe81269b27"
+        "d97454abd7fdb16cb58c36f1528091dea64a8cc6e45f2c628a34ee99c79bc838"
     );
 }

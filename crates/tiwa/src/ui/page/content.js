@@ -68,3 +68,24 @@ export function createContentButtons(contentSource, content) {
     ),
   ];
 }
+
+/**
+ * Its button updates the downloaded copy of a directory record.
+ * @param {ContentSummary} content
+ */
+export function createUpdateButton(content) {
+  const runAttempt = async (/** @type {string} */ transfer_id) => {
+    const request = { transfer_id, source: { record: content.name }, is_update: true };
+    const { path, written_count, removed_count, kept_count } = await sendTransfer(
+      "download",
+      request,
+    );
+    return {
+      text: `Updated ${path}: ${written_count} written, ${removed_count} removed, ${kept_count} local changes kept.`,
+    };
+  };
+  return createButton(
+    "Update copy",
+    () => void transferQueue.addTransfer({ direction: "download", content, runAttempt }),
+  );
+}

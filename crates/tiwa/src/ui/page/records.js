@@ -2,7 +2,7 @@
 
 import { callVault } from "./api.js";
 import { runWithConsent } from "./consent.js";
-import { createContentButtons } from "./content.js";
+import { createContentButtons, createUpdateButton } from "./content.js";
 import { createButton, createField, showDialog } from "./controls.js";
 import {
   createActions,
@@ -20,11 +20,17 @@ import {
 } from "./dom.js";
 import { showFiles } from "./entries.js";
 import { describeContent, formatFailure, formatName } from "./format.js";
-import { refreshAfterChange, refreshRecords } from "./refresh.js";
+import {
+  MAX_SHOWN_COUNT,
+  refreshAfterChange,
+  refreshRecord,
+  refreshRecords,
+  refreshShownRecords,
+} from "./refresh.js";
 import { editRelease } from "./release-dialogs.js";
 import { createTokenNotice } from "./settings.js";
 import { invitationFailure, profile, records, Store } from "./store.js";
-import { createUploadButton } from "./uploads.js";
+import { createExclusionField, createUploadButton } from "./uploads.js";
 
 /** @import { Failure, StoredRecord } from "./types.js" */
 
@@ -68,6 +74,15 @@ function renameRecord({ name, has_release }) {
 /** @param {StoredRecord} record */
 function createRecordRow(record) {
   const { name, has_release, is_fired } = record;
+  if (record.is_unread) {
+    const readRecord = () => refreshRecord(name).then(() => refreshRecords("cached"));
+    return createRow({
+      icon: "file",
+      title: formatName(name),
+      details: [createHint("Saved by another device")],
+      buttons: [createButton("Show details", readRecord)],
+    });
+  }
   return createRow({
     icon: record.is_directory ? "directory" : "file",
     title: formatName(name),
@@ -82,6 +97,7 @@ function createRecordRow(record) {
       ...createContentButtons({ record: name }, record),
       !has_release && createButton("Set release", () => editRelease(name)),
       record.is_directory && createButton("Files", () => showFiles(name)),
+      record.is_directory && createUpdateButton(record),
       !is_fired && createButton("Rename", () => renameRecord(record)),
       !is_fired && createButton("Delete", () => removeRecord(record), "destructive"),
     ],
@@ -103,14 +119,18 @@ export function createRecordsView() {
   const searchInput = createElement("input", { type: "search" });
   searchInput.oninput = () => query.setValue(searchInput.value.trim().normalize().toLowerCase());
   const searchField = createField("Search by name", searchInput);
+  const listMatches = () =>
+    records.value.items.filter((record) => record.name.toLowerCase().includes(query.value));
   const content = createDynamicContent([records, query], () => {
     const { items, failure, isLoading } = records.value;
     searchField.hidden = items.length < MIN_SEARCHABLE_COUNT && !query.value;
-    const matches = items.filter((record) => record.name.toLowerCase().includes(query.value));
+    const matches = listMatches();
     const emptyText = query.value ? "No name matches." : "You have saved no record.";
     return [
       failure && createFailureNotice(failure),
-      createList("Records", matches.map(createRecordRow)),
+      createList("Records", matches.slice(0, MAX_SHOWN_COUNT).map(createRecordRow)),
+      matches.length > MAX_SHOWN_COUNT &&
+        createHint(`${MAX_SHOWN_COUNT} of ${matches.length} are shown. Search for the others.`),
       isLoading && createHint("Checking the network for your records…"),
       !isLoading && !failure && matches.length === 0 && createEmptyState("file", emptyText),
     ];
@@ -118,7 +138,7 @@ export function createRecordsView() {
   const header = createHeader(
     "Records",
     "Encrypted and spread over the network. Tiwa keeps no copy on this device.",
-    createButton("Refresh", () => refreshRecords()),
+    createButton("Refresh", () => refreshShownRecords(listMatches().slice(0, MAX_SHOWN_COUNT))),
   );
   const dropZone = createElement(
     "div",
@@ -129,6 +149,7 @@ export function createRecordsView() {
       createUploadButton("Choose files", { multiple: true }),
       createUploadButton("Choose a folder", { webkitdirectory: true }),
     ),
+    createExclusionField(),
   );
   const tokenNotice = createDynamicContent([profile, invitationFailure], () => [
     createTokenNotice(),

@@ -17,6 +17,9 @@ const GRADUAL_REFRESH_MS = 600_000;
 /** Each poll has a random time in each period, so two are less than `MAX_CURRENT_AGE_MS` apart. */
 const POLL_PERIOD_MS = 270_000;
 
+/** The list shows this many records, and the search finds the others. Only those shown are read. */
+export const MAX_SHOWN_COUNT = 100;
+
 /** Only the latest request of each list may update it. */
 const latestRequestIds = { records: 0, releases: 0 };
 /** @type {Map<string, number>} The same for each record, by name. */
@@ -123,7 +126,7 @@ export async function refreshReleases(method = "list_releases", parameters) {
  * Reads one record, and updates both lists.
  * @param {string} name
  */
-async function refreshRecord(name) {
+export async function refreshRecord(name) {
   const [requestId, requestTimeMs] = [(recordRequestIds.get(name) ?? 0) + 1, readClockMs()];
   recordRequestIds.set(name, requestId);
   // An overlapping listing or check-in may have the later state.
@@ -133,6 +136,16 @@ async function refreshRecord(name) {
     const failure = report.failure ?? releases.value.failure;
     releases.updateFields({ items: mergeReport(report, requestTimeMs, name), failure });
   }
+}
+
+/**
+ * Reads the catalog and the `shown` records.
+ * @param {StoredRecord[]} shown
+ */
+export async function refreshShownRecords(shown) {
+  if (records.value.items.length <= MAX_SHOWN_COUNT) return refreshRecords();
+  await Promise.all(shown.map(({ name }) => refreshRecord(name)));
+  await refreshRecords("cached_and_new");
 }
 
 /**
@@ -154,7 +167,7 @@ export async function acknowledgeFirings(names) {
   }
 }
 
-/** Shows the cached lists, and then reads each record at its own random time. */
+/** Shows the cached lists, and then reads each shown record at its own random time. */
 async function refreshGradually() {
   const requestId = latestRequestIds.releases;
   gradualRefreshTimeMs = readClockMs();
@@ -162,7 +175,8 @@ async function refreshGradually() {
   await refreshRecords("cached");
   if (requestId === latestRequestIds.releases) releases.updateFields({ isLoading: false });
   await refreshRecords("cached_and_new");
-  const refreshes = records.value.items.map(async ({ name, has_release }) => {
+  const shown = records.value.items.slice(0, MAX_SHOWN_COUNT);
+  const refreshes = shown.map(async ({ name, has_release }) => {
     const release = releases.value.items.find((item) => item.name === name);
     // A new record's release has no known deadline, so it is read at once.
     const remainingMs = release ? getRemainingMs(release) : has_release ? 0 : Infinity;
@@ -178,8 +192,9 @@ async function refreshGradually() {
       .filter((release) => release.final_deadline_unix_ms)
       .map(({ name }) => refreshRecord(name)),
   );
-  // Without the catalog, only a full listing finds another device's releases or reports the failure.
-  if (records.value.failure && requestId === latestRequestIds.releases) refreshReleases();
+  // Only a listing of the releases finds those of the other records, or reports the catalog's failure.
+  const isPartial = records.value.failure || shown.length < records.value.items.length;
+  if (isPartial && requestId === latestRequestIds.releases) refreshReleases();
   await Promise.all(refreshes);
   releases.updateFields({ checkedUnixMs: Date.now() });
 }

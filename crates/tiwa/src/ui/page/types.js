@@ -6,8 +6,9 @@
 
 /**
  * @typedef {ContentSummary & {
- *   has_release: boolean, is_fired: boolean, unconfirmed?: boolean, merged?: boolean
- * }} StoredRecord
+ *   has_release: boolean, is_fired: boolean, unconfirmed?: boolean, merged?: boolean,
+ *   is_unread?: boolean
+ * }} StoredRecord With `is_unread`, only its name is known.
  */
 
 /**

@@ -1,8 +1,8 @@
 // Saves dropped or chosen files and directories. The browser streams them from disk.
 
-import { sendTransfer, toFailure } from "./api.js";
+import { callVault, sendTransfer, toFailure } from "./api.js";
 import { runWithConsent } from "./consent.js";
-import { createButton, showDialog, showMessage } from "./controls.js";
+import { createButton, createField, showDialog, showMessage } from "./controls.js";
 import { createElement, createNotice, createParagraph } from "./dom.js";
 import { formatFailure, formatName, formatNames } from "./format.js";
 import { refreshRecords } from "./refresh.js";
@@ -20,6 +20,24 @@ const CHOOSER_WARNING =
 
 /** @type {{names: string[], answer: Promise<boolean>} | undefined} Until its dialog opens. */
 let overwriteQuestion;
+/** Patterns of `tiwa put --exclude`, separated by commas. They last until the page is closed. */
+let exclusionText = "";
+
+export function createExclusionField() {
+  const input = createElement("input", { value: exclusionText, placeholder: "*.tmp, cache" });
+  input.oninput = () => (exclusionText = input.value);
+  return createField("Skip these names inside a folder", input);
+}
+
+/** @param {UploadEntry[]} entries */
+async function removeExcludedEntries(entries) {
+  const patterns = exclusionText.split(",").flatMap((pattern) => pattern.trim() || []);
+  if (patterns.length === 0) return entries;
+  const paths = entries.map(({ path }) => path.slice(1).join("/"));
+  /** @type {boolean[]} */
+  const matches = await callVault("match_exclusions", { patterns, paths });
+  return entries.filter((_, index) => !matches[index]);
+}
 
 /** @param {string} name */
 function findRecord(name) {
@@ -91,7 +109,11 @@ function uploadRecord(name, entries, { answers, warning }) {
   const size_bytes = files.reduce((total, file) => total + file.size, 0);
   const listing = entries
     .filter(({ path }) => path.length > 1)
-    .map(({ path, file }) => ({ path: path.slice(1).join("/"), size_bytes: file?.size }));
+    .map(({ path, file }) => ({
+      path: path.slice(1).join("/"),
+      size_bytes: file?.size,
+      modified_unix_ms: file?.lastModified,
+    }));
   let [overwrite, hasConflicted, is_release_shown] = [false, false, false];
 
   async function confirmStart() {
@@ -144,7 +166,8 @@ function uploadRecord(name, entries, { answers, warning }) {
  * @param {UploadEntry[]} entries
  * @param {string} [warning] Shown with each saved record.
  */
-function uploadEntries(entries, warning) {
+async function uploadEntries(entries, warning) {
+  entries = await removeExcludedEntries(entries);
   // A fixed order gives a repeated upload the same chunks, so that it resumes.
   entries.sort((left, right) => (left.path.join("\0") < right.path.join("\0") ? -1 : 1));
   const entriesByName = Map.groupBy(entries, (entry) => entry.path[0]);
@@ -178,7 +201,7 @@ export function acceptDroppedFiles(onDrop) {
     onDrop();
     const items = [...(event.dataTransfer?.items ?? [])].filter((item) => item.kind === "file");
     try {
-      uploadEntries((await Promise.all(items.map(listDroppedItem))).flat());
+      await uploadEntries((await Promise.all(items.map(listDroppedItem))).flat());
     } catch (error) {
       showMessage("Nothing was saved", formatFailure(toFailure(error)));
     }
@@ -201,6 +224,6 @@ export function createUploadButton(label, properties) {
     if (event.type === "change" && entries.length === 0) {
       throw new Error("nothing was saved, because the browser found no file");
     }
-    uploadEntries(entries, input.webkitdirectory ? CHOOSER_WARNING : undefined);
+    await uploadEntries(entries, input.webkitdirectory ? CHOOSER_WARNING : undefined);
   });
 }

@@ -1,4 +1,4 @@
-//! An extracted copy of the archive that `checks/generate_upgrade_fixture.py` writes.
+//! An extracted copy of the archive that a `checks/generate_*_fixture.py` writes.
 
 use std::{
     collections::BTreeMap,
@@ -23,6 +23,7 @@ const DOWNTIME_S: i64 = 2 * 24 * 3600;
 pub struct Manifest {
     pub owners: BTreeMap<String, Owner>,
     /// Submits a signed proposal that sets the quota of `group-0` to 11.
+    #[serde(default)]
     pub submit_command: String,
     pub network: Value,
     /// Peer IDs by machine name.
@@ -113,6 +114,11 @@ impl Fixture {
             self.run_command(machine, "peer status --wait 180");
         }
         self.run_command("coordinator", "network status --wait 180");
+    }
+
+    /// Returns the passphrase of every device.
+    pub fn read_passphrase(&self) -> String {
+        fs::read_to_string(self.get_path("passphrase")).unwrap()
     }
 
     /// Initializes the blank device `machine` from the recovery phrase of `owner_name`.

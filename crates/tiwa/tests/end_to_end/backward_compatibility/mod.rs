@@ -1,6 +1,7 @@
 //! The current binary takes over the files of a released one. See `docs/upgrade-test.md`.
 
 mod fixture;
+mod transfers;
 
 use std::{
     fs,

@@ -29,17 +29,23 @@ pub fn start_reference_proxy() -> SocksProxy {
     proxy
 }
 
-/// Runs `arguments`, and returns the bytes of both directions of the link.
+/// Runs `arguments`, and returns the bytes of both directions of the link. A transfer of the whole
+/// directory must print 100 lines of progress.
 pub fn measure_command(device: &Device, proxy: &SocksProxy, label: &str, arguments: &str) -> usize {
     proxy.lock_state().byte_counts = [0; 2];
     let (mut command, started_at) = (device.build_command(arguments), Instant::now());
-    command.env("TIWA_PROXY", proxy.address.to_string()).expect_exit(0);
+    let output = command.env("TIWA_PROXY", proxy.address.to_string()).expect_exit(0);
     let (elapsed, [sent_bytes, received_bytes]) =
         (started_at.elapsed(), proxy.lock_state().byte_counts);
     // This is the maximum over the children that have ended, which excludes the peers.
     let peak_mib = getrusage(UsageWho::RUSAGE_CHILDREN).unwrap().max_rss() >> 10;
     println!("{label}: {elapsed:.1?}, {sent_bytes} + {received_bytes} bytes, {peak_mib} MiB");
     assert!(peak_mib < 200);
+    let progress_count = String::from_utf8(output.stderr).unwrap().matches("loading: ").count();
+    assert!(
+        sent_bytes + received_bytes < 500_000_000 || progress_count >= 100,
+        "{progress_count} lines"
+    );
     sent_bytes + received_bytes
 }
 
