@@ -4,7 +4,7 @@
 //! later page names a saved, sealed version of a page, that page is *closed*: each further change of
 //! it is announced in the same way, so a device reads it again only after an announcement.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::encoding::encode;
@@ -101,6 +101,11 @@ impl CachedRecord {
         }
     }
 
+    /// Like the entries of [`Self::to_page`], without copying those of a page.
+    pub fn get_entries(&self) -> Cow<'_, [CatalogEntry]> {
+        self.as_page().map_or_else(|| self.to_page().entries.into(), |page| (&page.entries).into())
+    }
+
     /// Returns the names of this catalog record's entries.
     pub fn list_entry_names(&self) -> impl Iterator<Item = String> + use<> {
         self.to_page().entries.into_iter().map(|entry| entry.name)
@@ -116,7 +121,11 @@ impl Index {
     }
 
     pub fn has_entry(&self, name: &str) -> bool {
-        self.iter_entries().any(|(_, entry)| entry.name == name)
+        self.has_matching_entry(|entry| entry.name == name)
+    }
+
+    pub fn has_matching_entry(&self, is_match: impl Fn(&CatalogEntry) -> bool) -> bool {
+        self.iter_catalog().any(|(_, record)| record.get_entries().iter().any(&is_match))
     }
 
     /// Returns the record before the end of the catalog.

@@ -154,7 +154,7 @@ impl Vault {
         loop {
             let index = self.state.load_index()?;
             for (_, record) in index.iter_catalog().filter(|(_, record)| record.proof.is_some()) {
-                let saved = record.to_page().entries;
+                let saved = record.get_entries();
                 entries.retain(|entry| !saved.iter().any(|other| other.is_same_write(entry)));
             }
             let Some((first, others)) = entries.split_first() else { return Ok(()) };
@@ -190,7 +190,7 @@ impl Vault {
         };
         retry_on_conflict(None, |lost_version| async move {
             let mut index = self.state.load_index()?;
-            if !index.iter_entries().any(|(_, entry)| is_selected(&entry)) {
+            if !index.has_matching_entry(is_selected) {
                 return Ok(Break(()));
             }
             if let Some(record_index) = find_earlier_page(&index) {

@@ -1,7 +1,7 @@
 //! A device's cache of what it has read from the network and written to it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::Arc,
 };
 
@@ -12,7 +12,7 @@ use tiwa_crypto::{
 };
 use unicode_normalization::UnicodeNormalization;
 
-use super::{RecordInfo, StoredProof, VaultError, catalog_page::CatalogPage};
+use super::{RecordInfo, StoredProof, VaultError, catalog_page::CatalogPage, record_map::RecordMap};
 use crate::{Policy, ReleaseNote, Secret, Version};
 
 /// Catalog pages have consecutive record indexes from 0. Named records have this bit set.
@@ -24,7 +24,7 @@ const MAX_INTENT_COUNT: usize = 1024;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
     /// The highest known version of each record, by record index.
-    pub records: BTreeMap<u64, CachedRecord>,
+    pub records: RecordMap,
     /// Writes that this device started and has not completed, oldest first.
     pub intents: Vec<Intent>,
 }
@@ -200,7 +200,9 @@ impl CachedRecord {
 impl Index {
     /// Keeps the higher of `record` and the cached version, since processes finish in any order.
     pub fn merge_record(&mut self, record_index: u64, record: &CachedRecord) {
-        let cached = self.records.entry(record_index).or_insert_with(|| record.clone());
+        let Some(cached) = self.records.get_mut(&record_index) else {
+            return self.records.insert(record_index, record.clone());
+        };
         let mut lower = record.clone();
         if (lower.version, lower.proof.is_some()) > (cached.version, cached.proof.is_some()) {
             std::mem::swap(cached, &mut lower);
@@ -244,11 +246,12 @@ impl Index {
 
     /// Iterates over the catalog's records, deleted ones included.
     pub fn iter_catalog(&self) -> impl Iterator<Item = (u64, &CachedRecord)> {
-        self.records.range(..NAMED_RECORD_BIT).map(|(&record_index, record)| (record_index, record))
+        let records = self.records.iter().map(|(&record_index, record)| (record_index, record));
+        records.take_while(|&(record_index, _)| record_index < NAMED_RECORD_BIT)
     }
 
     pub fn list_catalog_names(&self) -> BTreeSet<String> {
-        self.iter_entries().map(|(_, entry)| entry.name).collect()
+        self.iter_catalog().flat_map(|(_, record)| record.list_entry_names()).collect()
     }
 
     /// Lists every name that has a catalog entry or cached content.

@@ -4,7 +4,7 @@
 //! if they belong to another base, since a new base includes the changes to the previous one.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Cursor, ErrorKind, Read},
     sync::{Arc, PoisonError},
@@ -52,11 +52,12 @@ impl IndexChanges {
     fn compute(base: &IndexBase, index: &Index) -> Option<Self> {
         let old_records = &base.index.records;
         // The base's summary may lack the record of a release that is being set.
-        let changed = index.records.iter().filter(|&(key, record)| {
-            old_records.get(key) != Some(record)
-                || index.intents.contains(&Intent::for_release(*key))
-        });
-        let removed = old_records.keys().filter(|key| !index.records.contains_key(key));
+        let is_release = |intent: &&Intent| **intent == Intent::for_release(intent.record_index);
+        let releases = index.intents.iter().filter(is_release).map(|intent| &intent.record_index);
+        let changed = (index.records.iter_changed(old_records))
+            .chain(releases.filter_map(|key| Some((key, index.records.get(key)?))));
+        let removed = old_records.iter_changed(&index.records).map(|(key, _)| key);
+        let removed = removed.filter(|key| !index.records.contains_key(key));
         let records = (changed.map(|(&key, record)| (key, Some(record.clone()))))
             .chain(removed.map(|&key| (key, None)))
             .collect();
@@ -66,7 +67,7 @@ impl IndexChanges {
             let names = record.as_ref().map(list_names).unwrap_or_default();
             old_records
                 .get(key)
-                .is_some_and(|old| list_names(old).iter().any(|it| !names.contains(it)))
+                .is_some_and(|old| !list_names(old).is_subset(&names))
         };
         (base.file_bytes > MAX_REWRITTEN_BYTES
             && encode(&changes).len() <= MAX_CHANGE_BYTES
@@ -75,7 +76,7 @@ impl IndexChanges {
     }
 }
 
-fn list_names(record: &CachedRecord) -> Vec<String> {
+fn list_names(record: &CachedRecord) -> BTreeSet<String> {
     record.list_entry_names().chain(record.get_name().map(str::to_owned)).collect()
 }
 
@@ -281,7 +282,7 @@ mod tests {
         let state = StateDirectory::open(directory.path(), PASSPHRASE).unwrap().0;
         let measure = |label: &str, call: &dyn Fn() -> Result<Index, VaultError>| {
             let started_at = Instant::now();
-            assert_eq!(call().unwrap().records.len(), 5000);
+            assert_eq!(call().unwrap().records.keys().count(), 5000);
             println!("{label}: {:.1?}", started_at.elapsed());
         };
         println!("{} bytes", directory.path().join(INDEX_FILE_NAME).metadata().unwrap().len());

@@ -58,6 +58,7 @@ mod pack_upload;
 #[doc(hidden)]
 pub mod partial_file;
 mod phrase;
+mod record_map;
 mod release;
 mod release_code;
 mod release_discovery;

@@ -71,7 +71,7 @@ async fn create_unlisted_record(device: &StoredDevice) {
     let record_index = derive_record_index(&identity.seed, "notes");
     let intent = Intent { record_index, content_digest: Some(hash_content(b"content")) };
     let forget_creation = |index: &mut Index| {
-        index.records.clear();
+        *index = Index::default();
         index.add_intent(intent);
     };
     state.update_index(forget_creation).unwrap();
