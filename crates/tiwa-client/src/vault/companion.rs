@@ -6,7 +6,6 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use serde_bytes::ByteBuf;
 use tiwa_crypto::{aead::AeadKey, keys::RecordId};
 
 use super::{
@@ -30,11 +29,11 @@ pub struct Companion {
 impl CompanionKey {
     /// Replaces the `sealed_secret` of `root` with its `owner_secret`, or drops it if it has another key.
     pub fn open_root(key: Option<&Self>, root: &mut TreeRoot) {
-        let open_secret = |(key, sealed): (&Self, &ByteBuf)| {
+        let open_secret = |(key, sealed): (&Self, &[u8])| {
             let bytes = key.derive_root_key().open_message(&[], sealed).ok()?;
             Some(Secret::from_bytes(bytes.try_into().ok()?))
         };
-        root.owner_secret = key.zip(root.sealed_secret.as_ref()).and_then(open_secret);
+        root.owner_secret = key.zip(root.sealed_secret.as_deref()).and_then(open_secret);
         root.sealed_secret.take_if(|_| root.owner_secret.is_none());
     }
 
@@ -81,7 +80,7 @@ impl Vault {
             key => key?.derive_root_key(),
         };
         let sealed = key.seal_message(&[], secret.expose_bytes(), &mut rand::rng());
-        *sealed_secret = Some(ByteBuf::from(sealed));
+        *sealed_secret = Some(sealed.into());
         Ok(())
     }
 

@@ -115,7 +115,7 @@ impl Vault {
         // An entry of an earlier content may have been erased since this device read its page. A
         // preempted creation has a higher counter, and at worst gets a second entry.
         let is_listed = |index: &Index| {
-index.has_matching_entry(|it| it.name == name && it.base_version >= Some(base_version))
+            index.has_matching_entry(|it| it.name == name && it.base_version >= Some(base_version))
         };
         let restoration = async {
             if is_listed(index) || is_listed(&self.refresh_changed_pages().await?) {

@@ -1,9 +1,6 @@
 //! A device's cache of what it has read from the network and written to it.
 
-use std::{
-    collections::BTreeSet,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tiwa_crypto::{
@@ -12,7 +9,9 @@ use tiwa_crypto::{
 };
 use unicode_normalization::UnicodeNormalization;
 
-use super::{RecordInfo, StoredProof, VaultError, catalog_page::CatalogPage, record_map::RecordMap};
+use super::{
+    RecordInfo, StoredProof, VaultError, catalog_page::CatalogPage, record_map::RecordMap,
+};
 use crate::{Policy, ReleaseNote, Secret, Version};
 
 /// Catalog pages have consecutive record indexes from 0. Named records have this bit set.

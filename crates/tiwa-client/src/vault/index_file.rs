@@ -65,9 +65,7 @@ impl IndexChanges {
         // A removed name must not stay on the disk.
         let has_lost_name = |(key, record): (&u64, &Option<CachedRecord>)| {
             let names = record.as_ref().map(list_names).unwrap_or_default();
-            old_records
-                .get(key)
-                .is_some_and(|old| !list_names(old).is_subset(&names))
+            old_records.get(key).is_some_and(|old| !list_names(old).is_subset(&names))
         };
         (base.file_bytes > MAX_REWRITTEN_BYTES
             && encode(&changes).len() <= MAX_CHANGE_BYTES

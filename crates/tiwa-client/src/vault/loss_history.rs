@@ -64,7 +64,7 @@ impl Vault {
             {
                 history.recorded_loss_ms = recorded_loss_ms;
                 history.earlier_versions =
-                    records.into_iter().map(|(key, record)| (key, record.version)).collect();
+                    records.iter().map(|(&key, record)| (key, record.version)).collect();
             }
         };
         self.state.update_cache(HISTORY_FILE_NAME, update).unwrap_or_default()

@@ -182,7 +182,8 @@ mod tests {
             let records = [(0, entry), (record_index, cached.clone())].map(|(key, value)| {
                 (key, CachedRecord { version: build_version(3), value, proof: None })
             });
-            let index = Index { records: records.into_iter().collect(), intents: Vec::from_iter(intent) };
+            let index =
+                Index { records: records.into_iter().collect(), intents: Vec::from_iter(intent) };
             assert_eq!(
                 list_record_indexes(&list_uncertain_names(&index, &seed)),
                 is_read.then_some(record_index).as_slice()

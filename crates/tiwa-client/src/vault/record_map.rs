@@ -52,7 +52,7 @@ impl RecordMap {
         });
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&u64, &CachedRecord)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&u64, &CachedRecord)> + Clone {
         self.0.values().flat_map(|bucket| bucket.iter())
     }
 
@@ -62,6 +62,10 @@ impl RecordMap {
 
     pub fn values(&self) -> impl Iterator<Item = &CachedRecord> {
         self.iter().map(|(_, record)| record)
+    }
+
+    pub fn into_values(self) -> impl Iterator<Item = CachedRecord> {
+        self.0.into_values().flat_map(|bucket| Arc::unwrap_or_clone(bucket).into_values())
     }
 
     /// Iterates over the records that `other` lacks or has with another value.

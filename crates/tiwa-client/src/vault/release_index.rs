@@ -268,7 +268,7 @@ mod tests {
     fn entry_is_removed_only_below_a_saved_cancellation() {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/vault/fixtures/v1");
         let cache = StateDirectory::open(&path, "fixture").unwrap().0.load_index().unwrap();
-        let saved = cache.records.values().cloned().find(|record| record.to_info().is_some()).unwrap();
+        let saved = cache.records.into_values().find(|record| record.to_info().is_some()).unwrap();
         let saved = CachedRecord { version: build_entry(5).base_version, ..saved };
         let read = CachedRecord { proof: None, ..saved.clone() };
         // Entry 5 is that of a release that another device sets over the cancellation.

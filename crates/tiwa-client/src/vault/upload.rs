@@ -244,8 +244,11 @@ impl Vault {
         }
         let mut new_tree = writer.finish_tree(source.is_directory, loss_time_ms)?;
         upload.finish_chunks(&mut writer).await?;
-        if let Some(tree) = tree.as_ref().filter(|_| new_tree.root.pack_bytes > 0) {
-            new_tree.root.sealed_secret.clone_from(&tree.root.sealed_secret);
+        if let Some(sealed_secret) = tree.as_ref().and_then(|tree| tree.root.sealed_secret.clone())
+        {
+            // The replaced version can fire meanwhile, so no root may hold its secret in the clear.
+            new_tree.root.owner_secret = None;
+            new_tree.root.sealed_secret = (new_tree.root.pack_bytes > 0).then_some(sealed_secret);
         }
         let chunk_ids = new_tree.manifest.list_chunks(None).into_keys().collect();
         let root = NewRoot { root: Root::Tree(new_tree.root), chunk_ids, merged_digest, is_seen };

@@ -1,9 +1,13 @@
 //! Reads the version that a write of chunks, or over chunks, replaces.
 
 use std::{
+    convert::Infallible,
+    future::pending,
     ops::ControlFlow::{Break, Continue},
     sync::Arc,
 };
+
+use futures_util::{FutureExt, future::OptionFuture};
 
 use super::{
     PutMode, Vault, VaultError, check_name,
@@ -67,10 +71,7 @@ impl Vault {
     ) -> Result<UploadBase, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         retry_on_conflict((), |()| async move {
-            let ((mut base, content), companion) = tokio::try_join!(
-                Box::pin(self.read_base_and_content(name, mode)),
-                Box::pin(self.prefetch_companion(record_index))
-            )?;
+            let (mut base, prefetched) = Box::pin(self.read_base_and_root(name, mode)).await?;
             let existing = base.index.records.get(&record_index).and_then(CachedRecord::as_content);
             let mut needs_merge = false;
             if let Some(digest) = existing.map(|existing| existing.digest) {
@@ -92,13 +93,7 @@ impl Vault {
             let (record, retries) =
                 (base.index.records.get(&record_index), PackRetries::UntilTimeout);
             let latest = match self
-                .read_root(
-                    record_index,
-                    record,
-                    base.is_confirmed,
-                    PrefetchedRoot { content, companion },
-                    retries,
-                )
+                .read_root(record_index, record, base.is_confirmed, prefetched, retries)
                 .await
             {
                 Err(VaultError::Contention) => return Ok(Continue(())),
@@ -117,17 +112,28 @@ impl Vault {
         .await
     }
 
-    /// Reads the companion if the cached version probably needs it.
-    pub(super) async fn prefetch_companion(
+    /// Like [`Self::read_base_and_content`], and reads the companion beside the cached root of a release.
+    async fn read_base_and_root(
         &self,
-        record_index: u64,
-    ) -> Result<Option<Companion>, VaultError> {
+        name: &str,
+        mode: PutMode,
+    ) -> Result<(WriteBase, PrefetchedRoot), VaultError> {
+        let record_index = derive_record_index(&self.seed, name);
         let cached = self.state.load_index()?.records.remove(&record_index);
-        if cached.is_none_or(|it| !it.is_chunked() || it.as_release().is_none() || it.is_fired()) {
-            return Ok(None);
-        }
-        // An absence may precede the root that is read beside it.
-        Ok(self.read_companion(record_index).await.ok().filter(|it| it.key.is_some()))
+        let has_release =
+            cached.is_some_and(|it| it.is_chunked() && it.as_release().is_some() && !it.is_fired());
+        let successor_count = self.count_successors(record_index);
+        let companion = OptionFuture::from(has_release.then(|| self.read_companion(record_index)));
+        let companion = Box::pin(companion.map(|read| read?.ok())).shared();
+        let (base, content) = tokio::select! {
+            read = Box::pin(self.read_base_and_content(name, mode)) => read?,
+            never = companion.clone().then(|_| pending::<Infallible>()) => match never {},
+        };
+        // The key of a record that has fired meanwhile must not open the root of its successor.
+        let is_same_record = self.count_successors(record_index) == successor_count;
+        let companion = if is_same_record { companion.await } else { None };
+        // An absence may precede the root that was read beside it.
+        Ok((base, PrefetchedRoot { content, companion: companion.filter(|it| it.key.is_some()) }))
     }
 
     /// Like [`Self::read_write_base`]. If the cached version is a root, the same read returns the content.

@@ -11,7 +11,7 @@ use crate::{
     cluster::{Cluster, run_scenario, sleep_s},
     directory_copies::*,
     interruption::{PASSPHRASE, StoredDevice, force_handoffs, generate_bytes, poll_until},
-    owner::set_release,
+    owner::{count_received_releases, set_release},
     tokens::{add_tokens, set_issuers},
 };
 
@@ -123,7 +123,7 @@ fn seized_device_and_phrase_derive_no_owner_key_of_a_fired_chunk() {
         let [companion] = &directory.derive_companion_keys(NAME);
         assert!(inspector.read_content(companion).await.is_some());
         sleep_s(90).await;
-        assert!(device.vault.open_record(NAME).await.unwrap().0.is_fired);
+        assert_eq!(count_received_releases(&device.vault).await, 1);
 
         let (secret, _) = &load_ledger().chunks[&chunks[0].record_id()];
         assert!(secret.derive_keys().record_id() != chunks[0].record_id());
@@ -132,6 +132,10 @@ fn seized_device_and_phrase_derive_no_owner_key_of_a_fired_chunk() {
             let read = Box::pin(inspector.client.read(companion, ReadHint::None)).await;
             assert!(read.is_err(), "the companion is readable after {handoff_count} handoffs");
         }
+        // The name continues in another record, which drops the chunk.
+        write_file(&directory.path, "photo", &generate_bytes(2, 40_000));
+        save_copy(&device.vault, &directory.path).await.unwrap();
+        device.vault.remove(NAME).await.unwrap();
         delete_unused_chunks(&device.vault).await;
         assert_eq!(directory.count_existing(&chunks).await, 1);
     });

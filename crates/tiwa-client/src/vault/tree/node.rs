@@ -35,7 +35,7 @@ pub struct TreeRoot {
     pub owner_secret: Option<Secret>,
     /// `owner_secret`, encrypted under the key in the record's companion. A stored root has at most
     /// one of the two.
-    pub sealed_secret: Option<ByteBuf>,
+    pub sealed_secret: Option<Box<[u8]>>,
     /// The Unix time of the latest loss of data after which every pack was written or checked.
     pub checked_at_ms: u64,
     pub entry_count: u32,
