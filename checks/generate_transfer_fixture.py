@@ -67,7 +67,8 @@ def interrupt_transfers(network: Network) -> Owner:
         interrupt_upload(device, f"put ../content/unsaved/{name} --overwrite")
 
     def has_downloaded_chunk() -> bool:
-        return any(it.stat().st_size > CHUNK_BYTES for it in device.directory.glob("home/download-*"))
+        paths = device.directory.glob("home/download-*")
+        return any(path.stat().st_size > CHUNK_BYTES for path in paths)
 
     kill_command(device, "get downloaded -o downloaded", has_downloaded_chunk)
     return owner
