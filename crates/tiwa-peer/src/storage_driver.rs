@@ -19,10 +19,7 @@ use tiwa_protocol::{
     time::MonotonicTime,
 };
 use tiwa_storage::{Checkpointer, DiskStore};
-use tokio::{
-    sync::{mpsc, watch},
-    time::{Interval, MissedTickBehavior},
-};
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     DepartureCause, PeerConfig, PeerError, ShardReport,
@@ -77,7 +74,6 @@ struct Event {
     requests: Vec<QueuedRequest>,
     peer_message: Option<DirectMessage>,
     seal_demand: Option<ConfigurationId>,
-    is_tick: bool,
 }
 
 struct StorageDriver {
@@ -89,7 +85,8 @@ struct StorageDriver {
     rng: ThreadRng,
     views: watch::Receiver<PeerView>,
     view: PeerView,
-    timer: Interval,
+    /// Compared with the clock, because a runtime fires no timer while its task always has input.
+    tick_at: MonotonicTime,
     overdue_releases: OverdueReleaseMonitor,
     escrow_log: EscrowLog,
     /// When the handoff inbox was last empty.
@@ -156,8 +153,6 @@ impl StorageDriver {
     fn new(channels: StorageChannels, store: DiskStore) -> Self {
         let context = channels.context.clone();
         let view = context.view.borrow().clone();
-        let mut timer = tokio::time::interval(TIMER_INTERVAL);
-        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut host =
             ShardHost::new(context.identity_key.clone(), context.config.repair_bytes_per_s);
         if is_escrow_disabled() {
@@ -170,7 +165,7 @@ impl StorageDriver {
             rng: rand::rng(),
             views: context.view.clone(),
             view,
-            timer,
+            tick_at: context.clock.now(),
             overdue_releases: OverdueReleaseMonitor::default(),
             escrow_log: EscrowLog::default(),
             inbox_empty_at: context.clock.now(),
@@ -204,24 +199,27 @@ impl StorageDriver {
             }
             self.host.set_backlogged(clock.now() >= self.inbox_empty_at + BACKLOG_THRESHOLD);
             self.handle_seal_demands(event.seal_demand);
-            if event.is_tick {
+            // The sender of a message may already act on an epoch that this peer has just received.
+            self.update_view().await;
+            self.handle_peer_messages(event.peer_message, started_at, !event.requests.is_empty())
+                .await;
+            // The timers follow the messages, which may answer what they would repeat.
+            let is_tick = clock.now() >= self.tick_at;
+            if is_tick {
+                self.tick_at = clock.now() + TIMER_INTERVAL;
                 // A later read or write reports a disk that is unavailable.
                 if let Err(error @ StoreError::Damaged(_)) = self.store.store.run_deferred_check() {
                     return Err(PeerError::StoreDamaged(error));
                 }
                 self.handle_tick().await;
             }
-            // The sender of a message may already act on an epoch that this peer has just received.
-            self.update_view().await;
-            self.handle_peer_messages(event.peer_message, started_at, !event.requests.is_empty())
-                .await;
             self.finish_batch(event.requests).await?;
             if let Some(cause) = find_permanent_refusal(&self.view) {
                 drop(self.store);
                 DiskStore::erase_store(&self.path).map_err(PeerError::for_file(&self.path))?;
                 return Err(PeerError::Departed(cause));
             }
-            if event.is_tick && self.has_finished_departure()? {
+            if is_tick && self.has_finished_departure()? {
                 return Ok(());
             }
         }
@@ -238,7 +236,7 @@ impl StorageDriver {
             Some(query) = channels.feed_queries.recv() => {
                 query.answer_from(&mut self.host, self.context.clock.now())
             }
-            _ = self.timer.tick() => event.is_tick = true,
+            () = self.context.clock.sleep_until(Some(self.tick_at)) => {}
         }
         event
     }
