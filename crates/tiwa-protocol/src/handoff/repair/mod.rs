@@ -39,7 +39,7 @@ use crate::{
 };
 
 /// A shard fetches further fragments only while those in progress are smaller than this.
-const WINDOW_BYTES: usize = 512 << 10;
+const WINDOW_BYTES: usize = 1 << 20;
 /// Each request to one source waits this much longer than the one before, up to 8 steps.
 const TIMEOUT_STEP: Duration = Duration::from_secs(2);
 

@@ -172,7 +172,7 @@ fn requests_stop_at_the_window_the_rate_limit_and_a_full_store() {
         configure(&mut newcomer);
         newcomer.poll_requests().into_values().flatten().count()
     };
-    assert_eq!(count_requests(|_| {}), 5);
+    assert_eq!(count_requests(|_| {}), 10);
     assert_eq!(count_requests(|it| it.budget = RepairBudget::new(400_000)), 2);
     assert_eq!(count_requests(|it| it.store.lacks_piece_space = true), 0);
 }
