@@ -107,6 +107,7 @@ fn describe_health(context: &PeerContext) -> PeerHealth {
         has_stopped_voting: status.has_stopped_voting,
         unconfirmed_shards: status.list_unconfirmed_shards(),
         unrepairable_shards: status.list_unrepairable_shards(),
+        gauges: status.gauges,
     }
 }
 

@@ -23,6 +23,7 @@ mod escrow_log;
 mod feed_server;
 mod files;
 mod frame_throttle;
+mod gauge_sampler;
 mod guard_links;
 mod handshake_budget;
 mod issuer_driver;
@@ -61,6 +62,7 @@ pub use embedded::{EmbeddedHost, IncomingStreams, run_embedded_peer};
 pub use error::PeerError;
 pub use escrow_log::disable_escrow;
 pub use files::{create_private_file, read_network_file, read_text_file, write_network_file};
+pub use metrics::MetricsText;
 pub use monitor::{DepartureCause, MISSING_LINK_REASON};
 pub use resource_usage::{ResourceUsage, count_stored_configurations};
 pub use status::{

@@ -58,17 +58,45 @@ async fn answer_request(mut stream: TcpStream, create_body: impl Fn() -> String)
     stream.write_all(response.as_bytes()).await
 }
 
+/// Gauges in the Prometheus text format. Their names get the prefix `tiwa_`.
+#[derive(Default)]
+pub struct MetricsText(pub String);
+
+impl MetricsText {
+    /// Appends a gauge without labels.
+    pub fn add_gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {
+        self.add_header(name, help);
+        self.0 += &format!("tiwa_{name} {}\n", value.into());
+    }
+
+    /// Appends a gauge with one series for each value of `label`.
+    pub fn add_labelled_gauge<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl Iterator<Item = (&'a str, f64)>,
+    ) {
+        self.add_header(name, help);
+        for (text, value) in series {
+            let text = text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            self.0 += &format!("tiwa_{name}{{{label}=\"{text}\"}} {value}\n");
+        }
+    }
+
+    fn add_header(&mut self, name: &str, help: &str) {
+        self.0 += &format!("# HELP tiwa_{name} {help}\n# TYPE tiwa_{name} gauge\n");
+    }
+}
+
 pub fn format_metrics(
     config: &PeerConfig,
     status: &PeerStatus,
     (class, cover_rate): (PeerClass, u64),
     usage: ResourceUsage,
 ) -> String {
-    let mut text = String::new();
-    let mut add_gauge = |name: &str, help: &str, value: u64| {
-        text +=
-            &format!("# HELP tiwa_{name} {help}\n# TYPE tiwa_{name} gauge\ntiwa_{name} {value}\n");
-    };
+    let mut text = MetricsText::default();
+    let mut add_gauge = |name, help, value: u64| text.add_gauge(name, help, value as f64);
     let round_up = |byte_count: u64| byte_count.div_ceil(bytesize::GB).saturating_mul(bytesize::GB);
     let (is_listed, is_guard) = (status.peer_id.is_some(), status.role == Some(Role::Guard));
     add_gauge("listed", "1 if the directory lists this process.", is_listed.into());
@@ -107,5 +135,17 @@ pub fn format_metrics(
         add_gauge("monthly_traffic_bytes", help, round_up(used_bytes));
         add_gauge("max_monthly_traffic_bytes", "The max_monthly_traffic setting.", cap.as_u64());
     }
-    text
+    text.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn label_value_stays_text() {
+        let mut text = MetricsText::default();
+        text.add_labelled_gauge("name", "Help.", "group", [("a\\\"} 1\nb", 0.5)].into_iter());
+        assert_eq!(text.0.lines().nth(2), Some(r#"tiwa_name{group="a\\\"} 1\nb"} 0.5"#));
+    }
 }

@@ -12,6 +12,7 @@ use crate::{
     address_monitor::AddressMonitor,
     daemon::PeerContext,
     directory_driver::DirectoryCommand,
+    gauge_sampler::compute_coarse_percent,
     metrics::{format_metrics, serve_requests},
     peer_view::PeerView,
     traffic_estimate::{add_packet_overhead, compute_payload_rate, compute_unlisted_rate},
@@ -26,7 +27,7 @@ const LINK_WARNING_CHECK_COUNT: u64 = 80;
 pub const MISSING_LINK_REASON: &str =
     "a link to another peer is closed; if that lasts, check that the peer's port is open for UDP";
 /// Usage depends on clients, so a scraper must not be able to date its changes.
-const USAGE_SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
+pub(crate) const USAGE_SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Why a peer leaves without its volunteer's request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -139,7 +140,12 @@ impl Monitor {
     }
 
     fn measure_usage(&self) -> ResourceUsage {
-        ResourceUsage::new(&self.context.config, self.ledger.as_ref(), self.get_network_time_ms())
+        let config = &self.context.config;
+        let usage = ResourceUsage::new(config, self.ledger.as_ref(), self.get_network_time_ms());
+        let percent =
+            config.max_disk.and_then(|cap| compute_coarse_percent(usage.disk_bytes, cap.0));
+        self.context.status.update_status(|status| status.gauges.disk_percent = percent);
+        usage
     }
 
     fn check_traffic(

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::Digest;
 use tiwa_protocol::{
     directory::{PeerId, Role},
+    overlay::PeerGauges,
     placement::ShardId,
     time::MAX_CLOCK_OFFSET_MS,
     token::IssuerFault,
@@ -53,7 +54,7 @@ impl DiskThread {
     }
 }
 
-/// What a running peer reports about itself. Nothing in it depends on clients.
+/// What a running peer reports about itself. Nothing in it shows a client's request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 // A running process of an earlier build writes fewer fields.
 #[serde(default)]
@@ -110,6 +111,8 @@ pub struct PeerStatus {
     pub address: Option<SocketAddr>,
     /// Why other peers may be unable to connect to that address.
     pub address_fault: Option<String>,
+    /// What the peer tells any operator about its fill levels and backlogs.
+    pub gauges: PeerGauges,
 }
 
 /// A peer's [`tiwa_protocol::directory::Penalty`]. Its text tells the volunteer the cause.

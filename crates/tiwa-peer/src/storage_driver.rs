@@ -29,6 +29,7 @@ use crate::{
     directory_driver::DirectoryCommand,
     escrow_log::{EscrowLog, is_escrow_disabled},
     feed_server::FeedQuery,
+    gauge_sampler::GaugeSampler,
     logging::log_untimed_warning,
     overdue_releases::OverdueReleaseMonitor,
     peer_view::PeerView,
@@ -89,6 +90,7 @@ struct StorageDriver {
     tick_at: MonotonicTime,
     overdue_releases: OverdueReleaseMonitor,
     escrow_log: EscrowLog,
+    gauges: GaugeSampler,
     /// When the handoff inbox was last empty.
     inbox_empty_at: MonotonicTime,
     /// The duration of the latest batch's sync.
@@ -168,6 +170,7 @@ impl StorageDriver {
             tick_at: context.clock.now(),
             overdue_releases: OverdueReleaseMonitor::default(),
             escrow_log: EscrowLog::default(),
+            gauges: GaugeSampler::default(),
             inbox_empty_at: context.clock.now(),
             sync_duration: Duration::ZERO,
             sync_monitor: SyncMonitor::new(context.clock.now()),
@@ -275,6 +278,7 @@ impl StorageDriver {
         host.handle_timeout(store, clock.now(), rng);
         self.overdue_releases.handle_tick(store, view, clock.now());
         self.escrow_log.handle_tick(host, clock.now());
+        self.gauges.handle_tick((host, store), view, &self.context.status, clock.now());
         let is_guard = view.get_role() == Some(Role::Guard);
         self.guard_since = is_guard.then(|| self.guard_since.unwrap_or(clock.now()));
         publish_status(&self.context, view, host, store, self.guard_since);

@@ -106,6 +106,11 @@ impl PeerInfo {
         self.placement_seed != Digest::default()
     }
 
+    /// Returns the log time of the last announcement or change of `status`.
+    pub fn get_status_changed_ms(&self) -> u64 {
+        self.status_changed_ms
+    }
+
     /// Whether the peer is removed or leaving.
     pub(super) fn is_departing(&self) -> bool {
         self.status == PeerStatus::Removed || self.drain == Some(DrainReason::Departure)

@@ -26,6 +26,13 @@ impl ShardHost {
         self.releases.handle_feed_request(directory, request, may_wait, now)
     }
 
+    /// Returns the served configurations in which a release is due or being delivered.
+    pub fn list_firing_configurations(
+        &self,
+    ) -> std::collections::BTreeSet<crate::placement::ConfigurationId> {
+        self.releases.iter_firing_configurations().collect()
+    }
+
     /// Records a valid [`crate::overlay::Heartbeat`], which shows that owners can reach this peer. The
     /// driver calls this before each tick that follows one.
     pub fn handle_guard_heartbeat(&mut self, now: MonotonicTime) {

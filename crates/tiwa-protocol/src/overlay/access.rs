@@ -158,6 +158,21 @@ pub struct PeerHealth {
     pub unconfirmed_shards: Vec<ShardId>,
     /// Its shards in which it lacks a fragment that it cannot rebuild.
     pub unrepairable_shards: Vec<ShardId>,
+    /// Its fill levels and backlogs.
+    pub gauges: PeerGauges,
+}
+
+/// Anyone can read these, so they are too coarse to show a client's request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerGauges {
+    /// The used share of its shards' capacity for records. Sampled hourly, in steps of 5.
+    pub record_percent: Option<u8>,
+    /// The used share of its cap on disk space, in the same way.
+    pub disk_percent: Option<u8>,
+    /// The seat that has lacked shares or fragments for longest, and for how many minutes, from 2.
+    pub oldest_repair: Option<(ShardId, u32)>,
+    /// Its shards with a release that is in no feed 5 minutes after its deadline.
+    pub late_shards: Vec<ShardId>,
 }
 
 /// What happened to a circuit.

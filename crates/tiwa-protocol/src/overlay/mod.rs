@@ -54,7 +54,9 @@ mod round_trips;
 mod topology;
 mod update_pacer;
 
-pub use access::{AccessEvent, AccessMessage, BatchSize, MAX_ACCESS_MESSAGE_BYTES, PeerHealth};
+pub use access::{
+    AccessEvent, AccessMessage, BatchSize, MAX_ACCESS_MESSAGE_BYTES, PeerGauges, PeerHealth,
+};
 pub use cell::{CELL_BYTES, CHUNK_HEADER_BYTES, CircuitId, FailureReason, MAX_CELLS_PER_MESSAGE};
 pub use cover::{CoverRequest, PIECE_OVERHEAD_BYTES, draw_interval, draw_size_class};
 pub use frame_codec::{FrameCodec, FrameError};

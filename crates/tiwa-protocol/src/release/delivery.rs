@@ -87,6 +87,10 @@ impl Deliveries {
         Ok(())
     }
 
+    pub fn iter_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
+        self.0.values().flat_map(BTreeMap::keys).map(|key| key.configuration)
+    }
+
     pub fn handle_answer(
         &mut self,
         context: &mut Context,

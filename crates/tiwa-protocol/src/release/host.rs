@@ -297,6 +297,14 @@ impl ReleaseHost {
         stalled.map(|(&configuration, _)| configuration)
     }
 
+    /// Iterates, with repeats, over the configurations that have a due release or a delivery.
+    pub fn iter_firing_configurations(&self) -> impl Iterator<Item = ConfigurationId> {
+        let seats = self.seats.iter().filter(|(_, seat)| {
+            seat.as_ref().is_none_or(|seat| seat.has_due_release(self.tick_time_ms))
+        });
+        seats.map(|(&configuration, _)| configuration).chain(self.deliveries.iter_configurations())
+    }
+
     /// After a failure, `used_seats` stop and no message about their lost writes is sent.
     fn sync_writes(
         &mut self,

@@ -38,7 +38,7 @@ pub(crate) use evidence::{
 };
 pub(crate) use host::ReleaseHost;
 pub use message::{EntryState, ReleaseBatch, ReleaseMessage, RoundMessage};
-pub use overdue::count_overdue_releases;
+pub use overdue::{count_overdue_releases, count_shard_records, has_late_release};
 pub(crate) use policy::open_note;
 pub use policy::{Policy, ReleaseDraft, ReleaseNote};
 pub use status::{CommitteeStatus, StatusOperation};

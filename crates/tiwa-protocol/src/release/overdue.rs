@@ -1,10 +1,10 @@
-//! Finds the releases that wait for a stalled directory, for the operator's log.
+//! Scans a store for late releases and for its fill level, for the operators' log and metrics.
 
 use std::collections::BTreeMap;
 
 use crate::{
     directory::Directory,
-    placement::ShardId,
+    placement::{ConfigurationId, ShardId},
     register::{RecordState, RecordStore},
 };
 
@@ -22,16 +22,36 @@ pub fn count_overdue_releases(
     let mut configurations = Vec::from_iter(store.list_configurations());
     configurations.retain(|&id| directory.is_active_configuration(id));
     for configuration in configurations {
-        let (keys, _) = store.list_configuration(configuration);
-        for key in keys.iter().filter(|key| !key.is_metadata()) {
-            if let Ok(state) = RecordState::load(store, key)
-                && state.release.fired_version.is_none()
-                && let Some(deadline_ms) = state.get_deadline_ms()
-                && time_ms.saturating_sub(deadline_ms) > OVERDUE_THRESHOLD_MS
-            {
-                *counts.entry(configuration.shard).or_default() += 1;
-            }
+        let states = iter_overdue_states(store, configuration, time_ms);
+        if let count @ 1.. = states.filter(|state| state.release.fired_version.is_none()).count() {
+            counts.insert(configuration.shard, count);
         }
     }
     counts
+}
+
+/// Whether `configuration` has an undelivered release that was due over 5 minutes before `time_ms`.
+pub fn has_late_release(
+    store: &mut dyn RecordStore,
+    configuration: ConfigurationId,
+    time_ms: u64,
+) -> bool {
+    iter_overdue_states(store, configuration, time_ms).any(|state| !state.release.is_delivered)
+}
+
+/// Counts the records of `configuration` without reading them.
+pub fn count_shard_records(store: &mut dyn RecordStore, configuration: ConfigurationId) -> usize {
+    store.list_configuration(configuration).0.iter().filter(|key| !key.is_metadata()).count()
+}
+
+fn iter_overdue_states(
+    store: &mut dyn RecordStore,
+    configuration: ConfigurationId,
+    time_ms: u64,
+) -> impl Iterator<Item = RecordState> {
+    let (keys, _) = store.list_configuration(configuration);
+    let is_overdue = move |deadline_ms| time_ms.saturating_sub(deadline_ms) > OVERDUE_THRESHOLD_MS;
+    (keys.into_iter().filter(|key| !key.is_metadata()))
+        .filter_map(move |key| RecordState::load(store, &key).ok())
+        .filter(move |state| state.get_deadline_ms().is_some_and(is_overdue))
 }

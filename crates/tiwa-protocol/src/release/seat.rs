@@ -37,6 +37,8 @@ pub(super) struct ReleaseSeat {
     pub grace_exchange: GraceExchange,
     /// The time of the latest abandonment that [`Self::repeat_deliveries`] has handled.
     handled_abandonment_ms: u64,
+    /// The time of the last scheduled visit of a release that is past its deadline.
+    last_delayed_visit_ms: u64,
 }
 
 impl ReleaseSeat {
@@ -52,6 +54,7 @@ impl ReleaseSeat {
             needs_handoff: false,
             grace_exchange: GraceExchange::default(),
             handled_abandonment_ms: 0,
+            last_delayed_visit_ms: 0,
         })
     }
 
@@ -171,6 +174,11 @@ impl ReleaseSeat {
         Ok(())
     }
 
+    /// Whether a release has a round, or waits for the end of an outage or a grace period.
+    pub fn has_due_release(&self, time_ms: u64) -> bool {
+        !self.rounds.is_empty() || self.last_delayed_visit_ms >= time_ms
+    }
+
     pub fn restart_stall_timeouts(&mut self, now: MonotonicTime) {
         self.rounds.values_mut().for_each(|round| round.restart_stall_timeout(now));
     }
@@ -197,9 +205,11 @@ impl ReleaseSeat {
                 // open the round early, and its quorum would then seem late.
                 let sample_ms = deadline_ms.max(context.time_ms).saturating_add(SAMPLE_INTERVAL_MS);
                 let is_sample_due = sample_ms < start_ms.saturating_sub(2 * MAX_CLOCK_LEAD_MS);
-                context
-                    .member
-                    .schedule_release(&key, if is_sample_due { sample_ms } else { start_ms });
+                let visit_ms = if is_sample_due { sample_ms } else { start_ms };
+                context.member.schedule_release(&key, visit_ms);
+                if deadline_ms <= context.time_ms {
+                    self.last_delayed_visit_ms = self.last_delayed_visit_ms.max(visit_ms);
+                }
             }
             if context.time_ms.saturating_sub(deadline_ms) > OUTAGE_THRESHOLD.as_millis() as u64 {
                 self.grace_exchange.report_service(context, &self.position, outages);

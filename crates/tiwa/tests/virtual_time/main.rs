@@ -36,6 +36,7 @@ mod load;
 mod locked_releases;
 mod lost_catalog_end;
 mod lost_shards;
+mod monitoring;
 mod moved_peers;
 mod network;
 mod new_names;

@@ -1,4 +1,4 @@
-//! `tiwa network status`.
+//! A network's health, from its directory and its peers' answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,12 +7,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tiwa_client::DataLoss;
 use tiwa_crypto::{
     hash::Digest,
     vss::{SHARE_COUNT, THRESHOLD},
 };
-use tiwa_peer::read_network_file;
 use tiwa_protocol::{
     directory::{
         Directory, GroupId, IssuerInfo, LinkRate, MIN_SPARE_AUTHORITY_COUNT, PeerId, PeerStatus,
@@ -24,32 +22,16 @@ use tiwa_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{NetworkLocation, compute_deadline, describe_link_rate, find_group, format_table};
-use crate::commands::{data_loss::describe_data_loss, output::Report};
-use crate::directory_client::{DirectoryClient, NetworkUnavailable};
+use super::{capacity::Capacity, compute_deadline, describe_link_rate};
+use crate::directory_client::DirectoryClient;
 
 /// An idle directory makes an epoch every 3 s.
 const EPOCH_TIMEOUT_S: u32 = 8;
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Each change of the authorities adds about 1.2 KB to every peer's log until a checkpoint.
-const CHECKPOINT_INTERVAL: u64 = 1000;
-const MAX_PRINTED_SHARDS: usize = 10;
-
-#[derive(clap::Args)]
-pub struct StatusArguments {
-    /// Wait until the network is healthy, and exit with code 4 after SECONDS
-    #[arg(long = "wait", value_name = "SECONDS", num_args = 0..=1, default_missing_value = "600")]
-    timeout_s: Option<u32>,
-    /// Wait only for a new epoch, and for the peers and seats of this group
-    #[arg(long, value_name = "NAME", requires = "timeout_s")]
-    group: Option<String>,
-    #[command(flatten)]
-    network: NetworkLocation,
-}
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum NetworkState {
+pub(super) enum NetworkState {
     Healthy,
     /// An authority, the first issuer or a listed standby is unreachable, no guard serves, a peer lacks a link, or a shard has
     /// under 9 live members, unconfirmed records or records with under 5 fragments.
@@ -59,74 +41,77 @@ enum NetworkState {
 }
 
 #[derive(Serialize)]
-struct NetworkHealth {
-    state: NetworkState,
-    network_id: Digest,
-    epoch: u64,
-    link_rate: LinkRate,
-    max_link_rate: LinkRate,
+pub(super) struct NetworkHealth {
+    pub state: NetworkState,
+    pub network_id: Digest,
+    pub epoch: u64,
+    pub link_rate: LinkRate,
+    pub max_link_rate: LinkRate,
     #[serde(skip)]
-    link_rate_descriptions: [String; 2],
-    relays: Vec<PeerId>,
-    standby_relays: Vec<PeerId>,
+    pub link_rate_descriptions: [String; 2],
+    pub relays: Vec<PeerId>,
+    pub standby_relays: Vec<PeerId>,
     /// The peers that were recently found slow or stalled, and do not relay.
-    slow_peers: Vec<PeerId>,
+    pub slow_peers: Vec<PeerId>,
     /// The further designated storage peers that the core needs for its relays and standbys.
-    missing_relay_machine_count: usize,
-    min_protocol_version: u32,
-    requires_tokens: bool,
+    pub missing_relay_machine_count: usize,
+    pub min_protocol_version: u32,
+    pub requires_tokens: bool,
     /// In order of priority. `None` for one that is unreachable or cannot sign.
-    issuers: Vec<Option<PeerId>>,
-    failed_issuers: BTreeMap<PeerId, IssuerFault>,
+    pub issuers: Vec<Option<PeerId>>,
+    pub failed_issuers: BTreeMap<PeerId, IssuerFault>,
     /// Peers that answer, but wait for their disks. They count as unreachable.
-    stalled_peers: Vec<PeerId>,
-    authority_count: usize,
-    authority_quorum: usize,
-    unreachable_authorities: Vec<PeerId>,
+    pub stalled_peers: Vec<PeerId>,
+    pub authority_count: usize,
+    pub authority_quorum: usize,
+    pub unreachable_authorities: Vec<PeerId>,
     /// Authorities that stay only because no designated machine can replace them.
-    undesignated_authorities: Vec<PeerId>,
-    spare_authority_count: usize,
-    needs_designated_machines: bool,
-    live_guard_count: usize,
+    pub undesignated_authorities: Vec<PeerId>,
+    pub spare_authority_count: usize,
+    pub needs_designated_machines: bool,
+    pub live_guard_count: usize,
     /// Peers that answer on TCP, but lack one of their links on UDP.
-    disconnected_peers: Vec<PeerId>,
-    stable_address_count: usize,
-    changes_since_checkpoint: u64,
+    pub disconnected_peers: Vec<PeerId>,
+    pub stable_address_count: usize,
+    pub changes_since_checkpoint: u64,
     /// The Unix times in milliseconds between which each rollback lost changes.
-    rollbacks: Vec<(u64, u64)>,
+    pub rollbacks: Vec<(u64, u64)>,
     /// The shards whose missing members the groups have ever given up.
-    abandoned_shard_count: usize,
+    pub abandoned_shard_count: usize,
     /// The shards that serve, but wait for earlier members.
-    unconfirmed_shards: BTreeSet<ShardId>,
+    pub unconfirmed_shards: BTreeSet<ShardId>,
     /// The shards whose members hold under 5 fragments of a record.
-    unrepairable_shards: BTreeSet<ShardId>,
-    shard_count: u32,
+    pub unrepairable_shards: BTreeSet<ShardId>,
+    pub shard_count: u32,
     /// Shards with under 7 live members, which refuse requests.
-    unavailable_shard_count: usize,
+    pub unavailable_shard_count: usize,
     /// The fewest live members first.
-    degraded_shards: Vec<DegradedShard>,
+    pub degraded_shards: Vec<DegradedShard>,
+    pub answering_peer_count: usize,
+    #[serde(flatten)]
+    pub capacity: Capacity,
     /// Indexed by group ID.
-    groups: Vec<GroupHealth>,
+    pub groups: Vec<GroupHealth>,
 }
 
 #[derive(Serialize)]
-struct DegradedShard {
-    shard: ShardId,
-    live_member_count: usize,
+pub(super) struct DegradedShard {
+    pub shard: ShardId,
+    pub live_member_count: usize,
 }
 
 #[derive(Default, Serialize)]
-struct GroupHealth {
-    name: String,
-    quota: u32,
-    peer_count: usize,
-    designated_peer_count: usize,
+pub(super) struct GroupHealth {
+    pub name: String,
+    pub quota: u32,
+    pub peer_count: usize,
+    pub designated_peer_count: usize,
     /// Peers that are silent, have never started, or did not answer, and removed authorities.
-    unreachable_peer_count: usize,
-    authority_count: usize,
+    pub unreachable_peer_count: usize,
+    pub authority_count: usize,
     /// Seats whose peer is unreachable, removed, without any link, or has restarted and awaits a handoff.
-    unserved_seat_count: usize,
-    lowest_protocol_version: Option<u32>,
+    pub unserved_seat_count: usize,
+    pub lowest_protocol_version: Option<u32>,
 }
 
 impl NetworkHealth {
@@ -248,7 +233,6 @@ impl NetworkHealth {
             requires_tokens: directory.requires_tokens(),
             issuers,
             failed_issuers,
-            stalled_peers,
             min_protocol_version: directory.min_protocol_version(),
             authority_count: authorities.members.len(),
             authority_quorum: authorities.get_quorum(),
@@ -272,11 +256,14 @@ impl NetworkHealth {
             unavailable_shard_count: degraded_shards
                 .partition_point(|shard| shard.live_member_count < QUORUM),
             degraded_shards,
+            answering_peer_count: answers.len() + stalled_peers.len(),
+            capacity: Capacity::new(directory, answers),
+            stalled_peers,
             groups,
         }
     }
 
-    fn has_recovered(&self, group_id: Option<GroupId>) -> Result<bool> {
+    pub fn has_recovered(&self, group_id: Option<GroupId>) -> Result<bool> {
         let Some(group) = group_id.map(|group_id| &self.groups[usize::from(group_id.0)]) else {
             return Ok(self.state == NetworkState::Healthy);
         };
@@ -286,119 +273,10 @@ impl NetworkHealth {
             && group.unreachable_peer_count == 0
             && group.unserved_seat_count == 0)
     }
-
-    fn describe_issuers(&self) -> String {
-        let mut reachable = self.issuers.iter().flatten();
-        match reachable.next() {
-            Some(peer_id) => format!("peer {peer_id}; reachable standbys: {}", reachable.count()),
-            None if self.requires_tokens => {
-                "none can sign, so new records are refused; decide `set-issuers`".to_owned()
-            }
-            None => "none; anyone may create records".to_owned(),
-        }
-    }
-
-    fn format_warnings(&self) -> String {
-        let disconnected: Vec<_> = self.disconnected_peers.iter().map(|id| id.0).collect();
-        let stalled: Vec<_> = self.stalled_peers.iter().map(|id| id.0).collect();
-        let warnings = [
-            (self.state == NetworkState::Stalled, "no epoch is made and nothing is repaired; if the missing authorities will not return, run `tiwa network recover`".to_owned()),
-            (self.live_guard_count == 0, "no guard is live, so no user can connect".to_owned()),
-            (self.issuers.first() == Some(&None), "refills and new users wait for the first issuer; unless a standby replaces it within a minute, repair it or decide `set-issuers`".to_owned()),
-            (self.issuers.iter().skip(1).any(Option::is_none), "a standby issuer cannot sign; unless it is listed only for its keys, repair it or decide `set-issuers`".to_owned()),
-            (!self.rollbacks.is_empty(), "a rollback undoes the decisions and revocations of its period; repeat them in order, and revoke any peer that a replaced key has admitted since".to_owned()),
-            (!stalled.is_empty(), format!("peers {stalled:?} wait for their disks; if that lasts, other peers take their seats")),
-            (!disconnected.is_empty(), format!("peers {disconnected:?} lack a link; if that lasts, a firewall blocks UDP at one end")),
-            (!self.unconfirmed_shards.is_empty(), format!("{} shards have unconfirmed records; if their missing members will not return, decide `abandon-shards`", self.unconfirmed_shards.len())),
-            (!self.unrepairable_shards.is_empty(), format!("{} shards have records with under {THRESHOLD} fragments; start the peers that have stopped or left, which keep theirs", self.unrepairable_shards.len())),
-            (self.abandoned_shard_count > 0, format!("{} shards were abandoned, and may have lost records", self.abandoned_shard_count)),
-            (self.stable_address_count == 0, "no group lists a stable address for returning devices; run `tiwa group set-addresses`".to_owned()),
-            (self.changes_since_checkpoint >= CHECKPOINT_INTERVAL, format!("the authorities have changed {} times since the last checkpoint; decide `checkpoint`", self.changes_since_checkpoint)),
-        ];
-        let rollbacks = (self.rollbacks.iter())
-            .map(|&(start_ms, end_ms)| describe_data_loss(DataLoss::Rollback { start_ms, end_ms }));
-        let warnings = warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text));
-        let issuer_warnings = (self.failed_issuers.iter())
-            .map(|(peer_id, fault)| format!("peer {peer_id} issues no storage token: {fault}"));
-        warnings
-            .chain(issuer_warnings)
-            .chain(rollbacks)
-            .map(|text| format!("Warning: {text}.\n"))
-            .collect()
-    }
-
-    fn format_text(&self) -> String {
-        let mut text = format!(
-            "State: {}\nNetwork ID: {:?}\nEpoch: {}\nLink rate: {}\nHighest link rate: {}\n\
-             Minimum protocol version: {}\nToken issuer: {}\n\
-             Authorities: {} of {} vote, and the quorum is {}\n\
-             Spare designated machines: {}\nRelays: {} (standbys: {}, demoted as slow: {})\n\
-             Shards: {} of {} are degraded, and {} refuse requests\n",
-            format!("{:?}", self.state).to_lowercase(),
-            self.network_id,
-            self.epoch,
-            self.link_rate_descriptions[0],
-            self.link_rate_descriptions[1],
-            self.min_protocol_version,
-            self.describe_issuers(),
-            self.authority_count - self.unreachable_authorities.len(),
-            self.authority_count,
-            self.authority_quorum,
-            self.spare_authority_count,
-            self.relays.len(),
-            self.standby_relays.len(),
-            self.slow_peers.len(),
-            self.degraded_shards.len(),
-            self.shard_count,
-            self.unavailable_shard_count,
-        );
-        for degraded in self.degraded_shards.iter().take(MAX_PRINTED_SHARDS) {
-            let DegradedShard { shard: ShardId(shard), live_member_count } = degraded;
-            text +=
-                &format!("  shard {shard}: {live_member_count} of {SHARE_COUNT} live members\n");
-        }
-        text += &self.format_warnings();
-        if self.needs_designated_machines {
-            text += &format!(
-                "Warning: fewer than {MIN_SPARE_AUTHORITY_COUNT} designated machines are spare, and {} authorities are \
-                 not designated.\nOnly designated machines replace authorities. Groups with fewer than 4 \
-                 should add some, with\n`tiwa group admit --designate` or `tiwa group designate`.\n",
-                self.undesignated_authorities.len()
-            );
-        }
-        if self.missing_relay_machine_count > 0 {
-            text += &format!(
-                "Warning: the relays need {} more designated machines. Until groups add them, volunteers \
-                 relay, or too few relays do.\n",
-                self.missing_relay_machine_count
-            );
-        }
-        let rows = self.groups.iter().map(|group| {
-            [
-                group.name.clone(),
-                format!("{} of {}", group.peer_count, group.quota),
-                group.designated_peer_count.to_string(),
-                group.unreachable_peer_count.to_string(),
-                group.authority_count.to_string(),
-                group.unserved_seat_count.to_string(),
-                group.lowest_protocol_version.map_or("-".to_owned(), |version| version.to_string()),
-            ]
-        });
-        let header = [
-            "GROUP",
-            "PEERS",
-            "DESIGNATED",
-            "UNREACHABLE",
-            "AUTHORITIES",
-            "UNSERVED SEATS",
-            "PROTOCOL",
-        ];
-        text + "\n" + &format_table(header, rows)
-    }
 }
 
 /// Returns the shards that at least 5 of their members, and so an honest one, list in `get_shards`.
-fn collect_reported_shards(
+pub(super) fn collect_reported_shards(
     directory: &Directory,
     answers: &BTreeMap<PeerId, PeerHealth>,
     get_shards: impl Fn(&PeerHealth) -> &[ShardId],
@@ -413,14 +291,17 @@ fn collect_reported_shards(
     (0..directory.shard_count()).map(ShardId).filter(is_reported).collect()
 }
 
-async fn poll_peers(directory: &Directory) -> BTreeMap<PeerId, PeerHealth> {
+async fn poll_peers(
+    client: &DirectoryClient,
+    directory: &Directory,
+) -> BTreeMap<PeerId, PeerHealth> {
     let peer_ids = directory.iter_unremoved_peers().map(|(peer_id, _)| peer_id);
-    DirectoryClient::default().poll_health(directory, peer_ids).await
+    client.poll_health(directory, peer_ids).await
 }
 
 /// Lists the shards that refuse requests for lack of members, or have unconfirmed records.
 pub async fn list_blocked_shards(directory: &Directory) -> BTreeSet<ShardId> {
-    let mut answers = poll_peers(directory).await;
+    let mut answers = poll_peers(&DirectoryClient::default(), directory).await;
     // A member without links still seals and deals, so an abandonment would not help its shards.
     answers.values_mut().for_each(|answer| answer.is_connected = true);
     let health = NetworkHealth::new(directory, true, &answers);
@@ -429,42 +310,23 @@ pub async fn list_blocked_shards(directory: &Directory) -> BTreeSet<ShardId> {
 }
 
 /// Advances `directory` by polling the authorities until they make an epoch, or a timeout.
-async fn measure_health(directory: &mut Directory, genesis: &Directory) -> NetworkHealth {
+pub(super) async fn measure_health(
+    client: &DirectoryClient,
+    directory: &mut Directory,
+    genesis: &Directory,
+) -> NetworkHealth {
     let (first, deadline) = (directory.clone(), compute_deadline(EPOCH_TIMEOUT_S));
     loop {
         sleep(POLL_INTERVAL).await;
-        *directory = DirectoryClient::default().poll_branches(directory, Some(genesis)).await;
+        *directory = client.poll_branches(directory, Some(genesis)).await;
         let is_advancing = directory.is_later_than(&first);
         if is_advancing || Instant::now() >= deadline {
-            return NetworkHealth::new(directory, is_advancing, &poll_peers(directory).await);
+            return NetworkHealth::new(
+                directory,
+                is_advancing,
+                &poll_peers(client, directory).await,
+            );
         }
-    }
-}
-
-pub async fn report_status(arguments: StatusArguments) -> Result<Report> {
-    let StatusArguments { timeout_s, group, network } = arguments;
-    let deadline = compute_deadline(timeout_s.unwrap_or(0));
-    let mut directory = loop {
-        match network.fetch_directory().await {
-            Err(error) if error.is::<NetworkUnavailable>() && Instant::now() < deadline => {
-                sleep(POLL_INTERVAL).await
-            }
-            result => break result?,
-        }
-    };
-    let group = group.map(|name| find_group(&directory, &name)).transpose()?;
-    let group_id = group.map(|(group_id, _)| group_id);
-    let genesis = read_network_file(&network.network_path)?.verify()?;
-    loop {
-        let health = measure_health(&mut directory, &genesis).await;
-        let text = health.format_text();
-        if timeout_s.is_none() || health.has_recovered(group_id)? {
-            return Ok(Report { text, json: serde_json::to_value(health)? });
-        }
-        ensure!(
-            Instant::now() < deadline,
-            NetworkUnavailable(format!("the timeout of --wait has expired\n{text}"))
-        );
     }
 }
 
@@ -490,6 +352,7 @@ mod tests {
             has_stopped_voting: false,
             unconfirmed_shards: Vec::new(),
             unrepairable_shards: Vec::new(),
+            gauges: Default::default(),
         }
     }
 
@@ -573,6 +436,30 @@ mod tests {
         };
         assert_eq!(get_state([&departed, &running]), NetworkState::Degraded);
         assert_eq!(get_state([&running, &departed]), NetworkState::Healthy);
+    }
+
+    #[test]
+    fn four_liars_move_no_fill_level_and_make_no_release_late() {
+        let addresses = ["192.0.2.1:7400".parse().unwrap(); 12];
+        let network = generate_local_network(&addresses, LinkRate::default(), &mut rand::rng());
+        let directory = network.genesis.verify().unwrap();
+        let members = directory.get_configuration(ShardId(0)).seats.map(|seat| seat.peer_id);
+        let compute_capacity = |reporter_count| {
+            let answers = members.iter().enumerate().map(|(index, &peer_id)| {
+                let mut answer = create_answer(true);
+                let is_reporter = index < reporter_count;
+                answer.gauges.record_percent = Some(if is_reporter { 95 } else { 10 });
+                answer.gauges.late_shards.extend(is_reporter.then_some(ShardId(0)));
+                (peer_id, answer)
+            });
+            let capacity = Capacity::new(&directory, &answers.collect());
+            (
+                capacity.record_percent,
+                capacity.late_release_shard_count,
+                capacity.iter_warnings().count(),
+            )
+        };
+        assert_eq!([4, 5].map(compute_capacity), [(Some(10), 0, 0), (Some(95), 1, 2)]);
     }
 
     #[test]

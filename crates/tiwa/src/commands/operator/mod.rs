@@ -1,17 +1,20 @@
 //! `tiwa peer` for volunteers, and `tiwa group` and `tiwa network` for partner groups.
 
 mod admission;
+mod capacity;
 mod codes;
 mod founding;
 pub mod group;
 mod group_state;
 mod health;
+pub mod monitor;
 pub mod network;
 pub mod peer;
 mod peer_service;
 mod peer_setup;
 mod proposal;
 mod recovery;
+mod status;
 mod tokens;
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};

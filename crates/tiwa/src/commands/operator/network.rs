@@ -8,9 +8,10 @@ use tiwa_protocol::directory::{BootstrapPeer, Directory, PeerStatus, Role};
 use super::{
     NetworkLocation,
     founding::{self, DraftArguments, FoundArguments},
-    health::{self, StatusArguments},
+    monitor::{self, MonitorArguments},
     proposal::{self, ProposeArguments, SubmitArguments},
     recovery::{self, RecoverArguments},
+    status::{self, StatusArguments},
 };
 use crate::commands::output::{Report, print_progress};
 
@@ -22,8 +23,10 @@ pub enum NetworkCommand {
     Draft(DraftArguments),
     /// Combine a draft and every group's signature into network.toml
     Found(FoundArguments),
-    /// Show the authority quorum, the degraded shards and the groups
+    /// Show the authority quorum, the degraded shards, the fill levels and the groups
     Status(StatusArguments),
+    /// Serve that status as Prometheus metrics, until SIGINT or SIGTERM
+    Monitor(MonitorArguments),
     /// Write a change for the groups to sign
     Propose(ProposeArguments),
     /// Write a recovery of a directory that has lost its quorum, for the groups to sign
@@ -38,7 +41,8 @@ pub async fn run_command(command: NetworkCommand) -> Result<Report> {
     match command {
         NetworkCommand::Draft(arguments) => founding::draft_genesis(arguments),
         NetworkCommand::Found(arguments) => founding::found_network(arguments),
-        NetworkCommand::Status(arguments) => health::report_status(arguments).await,
+        NetworkCommand::Status(arguments) => status::report_status(arguments).await,
+        NetworkCommand::Monitor(arguments) => monitor::serve_metrics(arguments).await,
         NetworkCommand::Propose(arguments) => proposal::propose_change(arguments).await,
         NetworkCommand::Submit(arguments) => proposal::submit_proposal(arguments).await,
         NetworkCommand::Recover(arguments) => recovery::propose_recovery(arguments).await,

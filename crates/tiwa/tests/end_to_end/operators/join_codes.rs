@@ -1,6 +1,6 @@
 //! A delegate hands out codes, and volunteers join with one command each.
 
-use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+use std::{fs, io::Write, net::TcpStream, os::unix::fs::PermissionsExt, process::Command};
 
 use serde_json::{Value, json};
 use tiwa::cluster::allocate_loopback_addresses;
@@ -42,6 +42,24 @@ fn set_up_service(volunteer: &mut Machine, code: &Value) -> Value {
     let status = setup.join().unwrap();
     assert_eq!(volunteer.read_file("systemctl.log"), "enable --now tiwa-peer\n");
     status
+}
+
+fn assert_monitor_serves_metrics(partners: &Partners) {
+    let status = partners.get_status();
+    assert_eq!((&status["record_percent"], &status["disk_percent"]), (&json!(0), &json!(0)));
+    let mut machine = Machine::new(allocate_loopback_addresses(1).unwrap()[0].listen);
+    partners.coordinator.send_file("network.toml", &machine, "network.toml");
+    let mut command = machine.follow_guide("tiwa network monitor");
+    machine.start_peer_command(command.args(["--interval", "1", "--listen", &machine.name]));
+    let scrape_metrics = || {
+        let mut stream = TcpStream::connect(&machine.name)?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        std::io::read_to_string(stream)
+    };
+    wait_until(|| {
+        scrape_metrics().is_ok_and(|text| text.contains("\ntiwa_network_disk_fill_ratio 0\n"))
+    });
+    machine.stop_peer();
 }
 
 #[test]
@@ -110,6 +128,7 @@ fn volunteers_join_with_the_codes_of_a_delegate() {
     add_invitation(0).expect_error(1, "its group has revoked it");
     assert!(add_invitation(1).expect_json(0)["available_count"].as_u64() > Some(0));
 
+    assert_monitor_serves_metrics(&partners);
     change_delegates(administrator, "tiwa group remove-delegate").expect_json(0);
     build_setup(&third, &codes[3], "auto").expect_error(1, "or the key that signed it");
     assert!(!third.get_path("peer.seed").exists());

@@ -15,7 +15,8 @@ use tempfile::TempDir;
 
 use crate::command_line::support::EXECUTABLE;
 
-const GUIDES: [&str; 3] = [
+const GUIDES: [&str; 4] = [
+    include_str!("../../../../../docs/monitoring.md"),
     include_str!("../../../../../docs/volunteers.md"),
     include_str!("../../../../../docs/partner-groups.md"),
     include_str!("../../../../../docs/recovery.md"),
