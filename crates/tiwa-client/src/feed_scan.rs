@@ -62,8 +62,20 @@ pub struct FeedScan {
     pub unread_feed_count: usize,
     /// The feeds that have lost too many members to confirm their content.
     pub unconfirmed_feed_count: usize,
+    /// The older feeds that later steps will read. It is 0 once the scan has ended.
+    pub remaining_feed_count: usize,
     /// A committee's Unix time at the end of the scan. It advances while the directory is stalled.
     pub end_time_ms: u64,
+}
+
+/// How far a scan in steps has come. The default starts a scan, and so does a finished one.
+#[derive(Clone, Debug, Default)]
+pub struct ScanProgress {
+    /// The next step continues below this period.
+    end_period: Option<u32>,
+    /// The feeds that were not read completely in their latest step.
+    unread_feeds: BTreeSet<FeedId>,
+    unconfirmed_feeds: BTreeSet<FeedId>,
 }
 
 struct Scanner<'a> {
@@ -72,6 +84,8 @@ struct Scanner<'a> {
     /// From a committee, before the scan.
     time_ms: u64,
     scan: FeedScan,
+    /// Of this step only.
+    progress: ScanProgress,
 }
 
 impl Client {
@@ -82,23 +96,58 @@ impl Client {
         cursor: FeedCursor,
         identities: &[Identity],
     ) -> Result<FeedScan, ClientError> {
+        let progress = &mut ScanProgress::default();
+        let mut scan = self.scan_feeds_step(cursor, identities, progress).await?;
+        while scan.remaining_feed_count > 0 {
+            let mut step = self.scan_feeds_step(scan.cursor, identities, progress).await?;
+            step.opened.retain(|envelope| !scan.source_feeds.contains_key(&envelope.hash));
+            // A later step has the earlier feed.
+            scan.source_feeds.append(&mut step.source_feeds);
+            step.opened.append(&mut scan.opened);
+            step.envelope_count += scan.envelope_count;
+            scan = FeedScan { source_feeds: scan.source_feeds, ..step };
+        }
+        Ok(scan)
+    }
+
+    /// Like [`Self::scan_feeds`], for the two latest days and a few of the latest other unread ones.
+    /// Repeat it with the same `progress` until [`FeedScan::remaining_feed_count`] is 0. The counts of
+    /// unread and unconfirmed feeds cover all steps so far.
+    pub async fn scan_feeds_step(
+        &self,
+        mut cursor: FeedCursor,
+        identities: &[Identity],
+        progress: &mut ScanProgress,
+    ) -> Result<FeedScan, ClientError> {
+        let time_ms = self.get_scan_time_ms().await?;
+        let network_clock = NetworkClock::new(time_ms, self.clock.now());
+        cursor.open_feeds_until(self.network().directory().log_time_ms());
+        let deferred = cursor.defer_old_feeds(progress.end_period);
+        let step_feeds = BTreeSet::from_iter(cursor.iter_open_feeds());
         let mut scanner = Scanner {
             client: self,
             identities: identities.into(),
-            time_ms: self.get_scan_time_ms().await?,
+            time_ms,
             scan: FeedScan { cursor, ..FeedScan::default() },
+            progress: ScanProgress { unread_feeds: step_feeds.clone(), ..ScanProgress::default() },
         };
-        let network_clock = NetworkClock::new(scanner.time_ms, self.clock.now());
-        let network = self.network();
-        scanner.scan.cursor.open_feeds_until(network.directory().log_time_ms());
-        scanner.scan.unread_feed_count = scanner.scan.cursor.iter_open_feeds().count();
         for pass_index in 0..MAX_PASS_COUNT {
-            if scanner.scan.unread_feed_count > 0 {
+            if !scanner.progress.unread_feeds.is_empty() {
                 tokio::time::sleep(PASS_DELAY_STEP * pass_index).await;
                 scanner.scan_through_guards().await;
             }
         }
-        Ok(FeedScan { end_time_ms: network_clock.get_time_ms(self.clock.now()), ..scanner.scan })
+        let Scanner { mut scan, progress: mut next, .. } = scanner;
+        next.unread_feeds.extend(progress.unread_feeds.difference(&step_feeds));
+        next.unconfirmed_feeds.extend(progress.unconfirmed_feeds.difference(&step_feeds));
+        next.end_period = Some(deferred.end_period);
+        scan.unread_feed_count = next.unread_feeds.len();
+        scan.unconfirmed_feed_count = next.unconfirmed_feeds.len();
+        scan.remaining_feed_count = deferred.count_remaining_feeds();
+        scan.end_time_ms = network_clock.get_time_ms(self.clock.now());
+        scan.cursor.restore_feeds(deferred);
+        *progress = if scan.remaining_feed_count > 0 { next } else { ScanProgress::default() };
+        Ok(scan)
     }
 
     async fn get_scan_time_ms(&self) -> Result<u64, ClientError> {
@@ -122,17 +171,17 @@ impl Scanner<'_> {
             guard_ids.filter_map(|id| network.directory().get_peer(id)).collect();
         guards.sort_by_key(|guard| guard.status != PeerStatus::Active);
         for guard in guards {
-            if let Some(unread_count) = self.scan_through_guard(guard).await {
-                self.scan.unread_feed_count = unread_count;
+            if let Some(progress) = self.scan_through_guard(guard).await {
+                self.progress = progress;
             }
-            if self.scan.unread_feed_count == 0 {
+            if self.progress.unread_feeds.is_empty() {
                 break;
             }
         }
     }
 
-    /// Returns the number of unread feeds, or `None` if the connection fails.
-    async fn scan_through_guard(&mut self, guard: &PeerInfo) -> Option<usize> {
+    /// Returns `None` if the connection fails.
+    async fn scan_through_guard(&mut self, guard: &PeerInfo) -> Option<ScanProgress> {
         let connector = self.client.network().create_connector();
         let connection =
             connector.connect(guard.address, Some(guard.identity_key), LinkPurpose::Feed);
@@ -140,20 +189,21 @@ impl Scanner<'_> {
         // A failed write must not cancel the scan between marking an envelope and trying it.
         let mut writer_task = JoinSet::new();
         writer_task.spawn(writer.run());
-        let (mut link, mut visited, mut unread_count) = ((link, sender), BTreeSet::new(), 0);
-        self.scan.unconfirmed_feed_count = 0;
+        let (mut link, mut visited) = ((link, sender), BTreeSet::new());
+        let mut progress = ScanProgress::default();
         while let Some(feeds) = self.scan.cursor.select_feeds(&mut visited) {
-            unread_count += feeds.len() - self.read_feeds(&mut link, &feeds).await?;
+            self.read_feeds(&mut link, &feeds, &mut progress).await?;
         }
-        Some(unread_count)
+        Some(progress)
     }
 
-    /// Returns how many of `feeds` were read completely.
+    /// Adds those of `feeds` that it cannot read completely to `progress`.
     async fn read_feeds(
         &mut self,
         link: &mut (Link, LinkSender),
         feeds: &[FeedId],
-    ) -> Option<usize> {
+        progress: &mut ScanProgress,
+    ) -> Option<()> {
         let request = self.scan.cursor.create_request(feeds);
         let FeedReply::Pages(pages) = send_request(link, &request).await? else { return None };
         // The pages may be signed in configurations that started while the guard collected them.
@@ -185,8 +235,14 @@ impl Scanner<'_> {
             self.scan.envelope_count += new_envelopes.len();
             self.scan.opened.extend(open_envelopes(&new_envelopes, &self.identities).await);
         }
-        self.scan.unconfirmed_feed_count += pages.iter().filter(|page| page.is_unconfirmed).count();
-        Some(pages.iter().filter(|page| self.scan.cursor.finish_page(page)).count())
+        progress.unread_feeds.extend(feeds);
+        for page in &pages {
+            progress.unconfirmed_feeds.extend(page.is_unconfirmed.then_some(page.feed));
+            if self.scan.cursor.finish_page(page) {
+                progress.unread_feeds.remove(&page.feed);
+            }
+        }
+        Some(())
     }
 }
 

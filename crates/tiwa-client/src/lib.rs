@@ -38,7 +38,7 @@ mod view_tracker;
 
 pub use client::{Client, CompletedRead, SavedWrite};
 pub use error::{ClientError, ConnectionFailure, FailureCause};
-pub use feed_scan::FeedScan;
+pub use feed_scan::{FeedScan, ScanProgress};
 pub use network_view::{DataLoss, NetworkView};
 pub use operation_observer::{OperationObserver, OperationStep};
 pub use proxy::{ProxyError, parse_proxy};

@@ -8,6 +8,7 @@ use tiwa_protocol::release::feed::PERIOD_MS;
 use super::{Vault, VaultError};
 use crate::{
     CollectedRelease, DataLoss, FeedCursor, FeedScan, Identity, OpenedEnvelope, Recipient,
+    ScanProgress,
 };
 
 const INBOX_FILE_NAME: &str = "inbox";
@@ -26,6 +27,8 @@ pub struct Inbox {
     pub unread_feed_count: usize,
     /// The feeds that have lost too many members to confirm their content.
     pub unconfirmed_feed_count: usize,
+    /// The older feeds that further steps of the scan will read.
+    pub remaining_feed_count: usize,
 }
 
 /// The inbox file, a cache with one entry for each sorted set of addresses that was scanned for.
@@ -74,9 +77,24 @@ impl Vault {
     }
 
     /// Reads what the feeds have gained since this device's last scan. The first scan, and the
-    /// first after a rollback, start at genesis. It opens envelopes
+    /// first after a rollback, go back to genesis. An interrupted one resumes. It opens envelopes
     /// for this user's address and for `other_identities`, which are not stored.
     pub async fn scan_inbox(&self, other_identities: &[Identity]) -> Result<Inbox, VaultError> {
+        let progress = &mut ScanProgress::default();
+        loop {
+            let inbox = self.scan_inbox_step(other_identities, progress).await?;
+            if inbox.remaining_feed_count == 0 {
+                return Ok(inbox);
+            }
+        }
+    }
+
+    /// Runs and stores one step of [`Self::scan_inbox`]. Each includes the latest releases.
+    pub async fn scan_inbox_step(
+        &self,
+        other_identities: &[Identity],
+        progress: &mut ScanProgress,
+    ) -> Result<Inbox, VaultError> {
         let identities = [&[Identity::derive(&self.seed)], other_identities].concat();
         let mut addresses: Vec<_> = identities.iter().map(Identity::to_recipient).collect();
         addresses.sort_unstable();
@@ -90,7 +108,13 @@ impl Vault {
         if !rollback_times_ms.is_subset(stored.get(&addresses).unwrap_or(&BTreeSet::new())) {
             cursor = FeedCursor::default();
         }
-        let scan = self.client.scan_feeds(cursor, &identities).await?;
+        // The results of the earlier steps are gone, or were for other addresses.
+        if cursor == FeedCursor::default() {
+            *progress = ScanProgress::default();
+        }
+        // After an error, the next step must not skip the feeds of this one.
+        let mut next_progress = std::mem::take(progress);
+        let scan = self.client.scan_feeds_step(cursor, &identities, &mut next_progress).await?;
         self.store_release_times(&scan);
         // A concurrent scan can set the cursor back, but envelopes are only added.
         let mut file = self.state.update_cache(INBOX_FILE_NAME, |file: &mut InboxFile| {
@@ -109,10 +133,12 @@ impl Vault {
                 file.insert(addresses.clone(), rollback_times_ms.clone());
                 file.retain(|_, times_ms| !times_ms.is_empty());
             });
+        *progress = next_progress;
         Ok(Inbox {
             envelopes: file.remove(&addresses).unwrap_or_default().envelopes,
             unread_feed_count: scan.unread_feed_count,
             unconfirmed_feed_count: scan.unconfirmed_feed_count,
+            remaining_feed_count: scan.remaining_feed_count,
         })
     }
 
@@ -141,7 +167,9 @@ impl Vault {
             for envelope in &scan.opened {
                 let period = scan.source_feeds[&envelope.hash].period;
                 let delivery_ms = compute_latest_delivery_ms(period, time_ms, log_time_ms);
-                times.entry(envelope.get_id()).or_insert(delivery_ms);
+                // A scan finds the later of two deliveries first.
+                let time_ms = times.entry(envelope.get_id()).or_insert(delivery_ms);
+                *time_ms = delivery_ms.min(*time_ms);
             }
         });
     }

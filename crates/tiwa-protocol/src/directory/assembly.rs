@@ -50,7 +50,15 @@ impl Genesis {
             }
         }
         let groups = profiles.into_iter().map(|profile| profile.group).collect();
-        Self { shard_count, link_rate, requires_tokens: true, groups, peers, designated_count: 0 }
+        Self {
+            shard_count,
+            link_rate,
+            requires_tokens: true,
+            groups,
+            peers,
+            designated_count: 0,
+            log_time_ms: 0,
+        }
     }
 
     /// Returns the profiles, or `None` if [`Self::assemble`] would not derive this epoch from them.

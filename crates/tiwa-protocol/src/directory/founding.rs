@@ -90,6 +90,7 @@ pub fn generate_local_network(
         groups: groups.collect(),
         peers: peers.collect(),
         designated_count: if has_seatless_relays { addresses.len() as u32 } else { 0 },
+        log_time_ms: 0,
     };
     LocalNetwork { genesis: genesis.sign(&group_keys), peer_seeds, group_seeds }
 }

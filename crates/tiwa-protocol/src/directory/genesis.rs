@@ -66,10 +66,13 @@ pub struct Genesis {
     /// selects the relays. The first committees of a large network then need no handoff.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub designated_count: u32,
+    /// The log time of this epoch. Only a test or a measurement of an old network sets it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub log_time_ms: u64,
 }
 
-fn is_zero(count: &u32) -> bool {
-    *count == 0
+fn is_zero<T: Copy + Into<u64>>(value: &T) -> bool {
+    (*value).into() == 0
 }
 
 /// The unverified content of `network.toml`.
@@ -145,7 +148,10 @@ impl Genesis {
     }
 
     pub(super) fn iter_peers(&self) -> impl Iterator<Item = (PeerId, PeerInfo)> {
-        (0..).map(PeerId).zip(self.peers.iter().map(PeerInfo::from))
+        let (admitted_ms, status_changed_ms) = (self.log_time_ms, self.log_time_ms);
+        let describe_peer =
+            move |peer| PeerInfo { admitted_ms, status_changed_ms, ..PeerInfo::from(peer) };
+        (0..).map(PeerId).zip(self.peers.iter().map(describe_peer))
     }
 
     fn find_unmet_requirement(&self) -> Option<&'static str> {
@@ -165,6 +171,7 @@ impl Genesis {
                 self.peers.iter().all(|peer| usize::from(peer.group.0) < self.groups.len()),
                 "every peer must belong to a listed group",
             ),
+            (self.log_time_ms < 1 << 40, "log_time_ms must be below 2^40"),
             (identity_keys.len() == self.peers.len(), "identity keys must be distinct"),
             (storage_groups.len() >= MIN_GROUP_COUNT, "at least 6 groups must have storage peers"),
             (

@@ -359,6 +359,7 @@ impl Directory {
             network_id,
             header: EpochHeader {
                 history_hash: network_id,
+                log_time_ms: genesis.log_time_ms,
                 next_peer_id: genesis.peers.len() as u32,
                 ..EpochHeader::default()
             },

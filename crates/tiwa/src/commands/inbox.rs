@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use tiwa_client::{
-    Identity, OpenedEnvelope, Vault,
+    Identity, OpenedEnvelope, ScanProgress, Vault,
     vault::{REHEARSAL_FILE_NAME, SavedCopy, VaultError, parse_identities},
 };
 use zeroize::Zeroizing;
@@ -84,6 +84,8 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
         queue: CollectionQueue::new(),
         reported_ids: BTreeSet::new(),
         retry_times: BTreeMap::new(),
+        progress: ScanProgress::default(),
+        remaining_feed_count: 0,
     };
     if !arguments.watch {
         let outcome = collector.collect_new_releases(&mut collections, false).await?;
@@ -115,6 +117,9 @@ struct Collections<'a> {
     queue: CollectionQueue<'a, Result<(String, Value)>>,
     reported_ids: BTreeSet<String>,
     retry_times: BTreeMap<String, Instant>,
+    progress: ScanProgress,
+    /// The older feeds that the last step has left.
+    remaining_feed_count: usize,
 }
 
 impl Collector<'_> {
@@ -144,26 +149,47 @@ impl Collector<'_> {
                 .for_each(|text| print_progress(text));
             last_warning = warning;
             let interval = Duration::from_millis(rand::random_range(WATCH_INTERVAL_MS));
-            collections.queue.run_concurrently(tokio::time::sleep(interval)).await;
+            if std::mem::take(&mut collections.remaining_feed_count) == 0 {
+                collections.queue.run_concurrently(tokio::time::sleep(interval)).await;
+            }
         }
     }
 
     /// With `is_watching`, a later call reports the downloads that are slow.
     async fn collect_new_releases<'a>(
         &'a self,
-        Collections { queue, reported_ids, retry_times }: &mut Collections<'a>,
+        Collections { queue, reported_ids, retry_times, progress, remaining_feed_count }: &mut Collections<'a>,
         is_watching: bool,
     ) -> Result<PartialReport> {
-        let scan = queue.run_concurrently(self.vault.scan_inbox(&self.identities));
-        let inbox = scan.await.context("cannot read the feeds")?;
         retry_times.retain(|_, retry_time| *retry_time > Instant::now());
-        for envelope in inbox.envelopes {
-            let id = envelope.get_id();
-            if !reported_ids.contains(&id) && !retry_times.contains_key(&id) {
-                queue.add_download(id, async move { self.collect_release(&envelope).await });
+        let mut queued_ids = BTreeSet::new();
+        let inbox = loop {
+            let scan =
+                queue.run_concurrently(self.vault.scan_inbox_step(&self.identities, progress));
+            let mut inbox = scan.await.context("cannot read the feeds")?;
+            for envelope in std::mem::take(&mut inbox.envelopes) {
+                let id = envelope.get_id();
+                if !reported_ids.contains(&id)
+                    && !retry_times.contains_key(&id)
+                    && queued_ids.insert(id.clone())
+                {
+                    queue.add_download(id, async move { self.collect_release(&envelope).await });
+                }
             }
-        }
-        queue.start_downloads().await;
+            queue.start_downloads().await;
+            *remaining_feed_count = inbox.remaining_feed_count;
+            if inbox.remaining_feed_count > 0 {
+                print_progress(&format!(
+                    "Releases found: {}, saved in {:?} as they arrive. Older feeds to read: {}.",
+                    reported_ids.len() + queued_ids.len(),
+                    self.output_directory,
+                    inbox.remaining_feed_count
+                ));
+            }
+            if is_watching || inbox.remaining_feed_count == 0 {
+                break inbox;
+            }
+        };
         if !is_watching {
             queue.finish_downloads().await;
         }
@@ -204,7 +230,8 @@ impl Collector<'_> {
             errors.insert(0, VaultError::IncompleteFeeds(feed_count).into());
         }
         let error = select_error(errors);
-        report.json = json!({ "releases": rows, "complete": error.is_none() && queue.is_empty() });
+        let is_complete = error.is_none() && queue.is_empty() && inbox.remaining_feed_count == 0;
+        report.json = json!({ "releases": rows, "complete": is_complete });
         Ok(PartialReport { report, error })
     }
 

@@ -25,7 +25,7 @@ struct InboxScanner {
 pub async fn watch_inbox(unlocked: Arc<UnlockedVault>) -> Result<()> {
     let mut scanner = InboxScanner::default();
     loop {
-        let result = scanner.scan_feeds(&unlocked.vault).await;
+        let result = scanner.scan_feeds(&unlocked).await;
         let scan = json!({
             "time_unix_ms": Timestamp::now().as_millisecond(),
             "unopened_count": scanner.unopened_count,
@@ -39,9 +39,26 @@ pub async fn watch_inbox(unlocked: Arc<UnlockedVault>) -> Result<()> {
 
 impl InboxScanner {
     /// Fails unless the profile then lists every release.
-    async fn scan_feeds(&mut self, vault: &Vault) -> Result<()> {
+    async fn scan_feeds(&mut self, unlocked: &UnlockedVault) -> Result<()> {
+        let progress = &mut tiwa_client::ScanProgress::default();
+        loop {
+            let identities = Profile::load(&unlocked.vault)?.list_identities();
+            let inbox = unlocked.vault.scan_inbox_step(&identities, progress).await?;
+            let is_last_step = inbox.remaining_feed_count == 0;
+            let result = self.add_releases(&unlocked.vault, inbox).await;
+            if is_last_step {
+                return result;
+            }
+            unlocked.publish_profile();
+        }
+    }
+
+    async fn add_releases(
+        &mut self,
+        vault: &Vault,
+        mut inbox: tiwa_client::vault::Inbox,
+    ) -> Result<()> {
         let profile = Profile::load(vault)?;
-        let mut inbox = vault.scan_inbox(&profile.list_identities()).await?;
         let listed_ids = profile.received_releases.into_iter().map(|release| release.summary.id);
         let known_ids: BTreeSet<_> = listed_ids.chain(self.invalid_ids.clone()).collect();
         inbox.envelopes.retain(|envelope| !known_ids.contains(&envelope.get_id()));

@@ -18,8 +18,8 @@ use tiwa_peer::{
     write_network_file,
 };
 use tiwa_protocol::directory::{
-    BootstrapPeer, Credential, Directory, Entry, GroupDecision, GroupId, LinkRate, ParameterChange,
-    PeerKeys, Role, SignedGenesis, StableAddresses,
+    BootstrapPeer, Credential, Directory, Entry, Genesis, GroupDecision, GroupId, LinkRate,
+    ParameterChange, PeerKeys, Role, SignedGenesis, StableAddresses,
 };
 use tokio::{
     sync::Notify,
@@ -59,10 +59,20 @@ struct Process {
 
 /// Runs `scenario` on a new cluster. The clock skips ahead whenever no task can run.
 pub fn run_scenario(peer_count: usize, shard_count: u32, scenario: impl AsyncFnOnce(&mut Cluster)) {
+    run_scenario_from(0, peer_count, shard_count, scenario)
+}
+
+/// Like [`run_scenario`], on a network that is `log_time_ms` old.
+pub fn run_scenario_from(
+    log_time_ms: u64,
+    peer_count: usize,
+    shard_count: u32,
+    scenario: impl AsyncFnOnce(&mut Cluster),
+) {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
-        let mut cluster = Cluster::create(peer_count, shard_count);
+        let mut cluster = Cluster::create(log_time_ms, peer_count, shard_count);
         cluster.start_peers(&Vec::from_iter(0..peer_count));
         cluster.wait_until_settled().await;
         Box::pin(scenario(&mut cluster)).await;
@@ -89,14 +99,15 @@ fn create_address(index: usize) -> SocketAddr {
 }
 
 impl Cluster {
-    fn create(peer_count: usize, shard_count: u32) -> Self {
+    fn create(log_time_ms: u64, peer_count: usize, shard_count: u32) -> Self {
         let addresses: Vec<_> = (0..peer_count).map(create_address).collect();
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
         let generated = generate_network(&addresses, LINK_RATE, Some(shard_count), rng);
+        let group_keys = Vec::from_iter(generated.group_seeds.iter().map(SigningKey::from_secret));
         let mut cluster = Self {
             network: VirtualNetwork::default(),
-            genesis: generated.genesis,
-            group_keys: generated.group_seeds.iter().map(SigningKey::from_secret).collect(),
+            genesis: Genesis { log_time_ms, ..generated.genesis.genesis }.sign(&group_keys),
+            group_keys,
             peers: Vec::new(),
             // A sync takes no virtual time, so a real disk would only make the test slower.
             root: TempDir::new_in("/dev/shm")

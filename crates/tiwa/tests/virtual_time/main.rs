@@ -40,6 +40,7 @@ mod monitoring;
 mod moved_peers;
 mod network;
 mod new_names;
+mod old_network;
 mod operator_branch;
 mod optimistic_writes;
 mod overload;

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -18,15 +19,19 @@ use super::{
     page::{compute_digest, has_settled_quorum},
 };
 use crate::{
-    directory::{Directory, PeerId},
+    directory::{Directory, PeerId, Role},
     placement::ConfigurationId,
     release::{ReleaseMessage, context::Outbox},
     time::MonotonicTime,
 };
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// An older attestation is served only if it is final.
-const MAX_SERVED_AGE: Duration = Duration::from_secs(5);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Every guard asks the same members, so the interval grows by the minimum for each this many guards.
+const GUARDS_PER_REFRESH_STEP: usize = 128;
+/// Below the time after which an idle connection closes.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(8);
+/// An attestation is served for this much longer than the interval, unless it is final.
+const REFRESH_MARGIN: Duration = Duration::from_secs(3);
 /// Beyond this, the least recently used feeds are dropped.
 const MAX_CACHE_BYTES: usize = 128 << 20;
 const FEED_OVERHEAD_BYTES: usize = 8192;
@@ -34,6 +39,8 @@ const FEED_OVERHEAD_BYTES: usize = 8192;
 #[derive(Default)]
 pub(crate) struct FeedCache {
     feeds: BTreeMap<FeedId, CachedFeed>,
+    /// With the epoch for which it was computed.
+    refresh_interval: Option<(u64, Duration)>,
 }
 
 #[derive(Default)]
@@ -46,6 +53,8 @@ struct CachedFeed {
     requested: BTreeSet<Digest>,
     refresh_at: MonotonicTime,
     used_at: MonotonicTime,
+    /// The last page, with the digest of its hashes. Many recipients ask between two refreshes.
+    page: Option<(Digest, FeedPage)>,
 }
 
 #[derive(Default)]
@@ -64,7 +73,8 @@ struct MemberList {
 struct Snapshot {
     attestation: FeedAttestation,
     hash_count: usize,
-    received_at: MonotonicTime,
+    /// From this time it is served only if it is final.
+    expires_at: MonotonicTime,
 }
 
 impl FeedCache {
@@ -83,11 +93,12 @@ impl FeedCache {
         let items = &items[..items.len().min(max_count)];
         let feeds: BTreeSet<_> = items.iter().map(|&(feed, _)| feed).collect();
         let last_period = compute_period(directory.log_time_ms()) + 1;
-        let mut is_refreshed = false;
+        let (mut is_refreshed, next_refresh_at) =
+            (false, now + self.get_refresh_interval(directory));
         for feed in feeds.into_iter().take(MAX_REQUESTED_PAGES) {
             if feed.period <= last_period && feed.lane < FAN_OUT.max(directory.shard_count()) {
-                is_refreshed |=
-                    self.feeds.entry(feed).or_default().refresh(directory, outbox, feed, now);
+                let cached = self.feeds.entry(feed).or_default();
+                is_refreshed |= cached.refresh(directory, outbox, feed, now..next_refresh_at);
             }
         }
         if is_refreshed {
@@ -103,12 +114,14 @@ impl FeedCache {
                     has_settled_quorum(*feed, &attestations)
                 })
             };
-            let build_page = |&(feed, known_digest)| {
-                let cached = self.feeds.get(&feed);
-                cached.map(|cached| cached.build_page(feed, known_digest, now)).unwrap_or_default()
+            if may_wait && !items.iter().all(is_ready) {
+                return None;
+            }
+            let get_page = |&(feed, known_digest)| {
+                let cached = self.feeds.get_mut(&feed);
+                cached.map(|cached| cached.get_page(feed, known_digest, now)).unwrap_or_default()
             };
-            return (!may_wait || items.iter().all(is_ready))
-                .then(|| FeedReply::Pages(items.iter().map(build_page).collect()));
+            return Some(FeedReply::Pages(items.iter().map(get_page).collect()));
         }
         let envelopes =
             items.iter().filter_map(|(feed, hash)| self.feeds.get(feed)?.envelopes.get(hash));
@@ -129,6 +142,7 @@ impl FeedCache {
         else {
             return;
         };
+        let expires_at = now + self.get_refresh_interval(directory) + REFRESH_MARGIN;
         let cached = self.feeds.get_mut(&feed).filter(|cached| cached.configuration == Some(about));
         let member_index = feed.get_configuration(directory).find_member_index(from);
         let Some((cached, member_index)) = cached.zip(member_index) else { return };
@@ -145,7 +159,7 @@ impl FeedCache {
                     return;
                 }
                 list.hashes.extend(hashes);
-                list.latest = Some(Snapshot { attestation, hash_count, received_at: now });
+                list.latest = Some(Snapshot { attestation, hash_count, expires_at });
                 let is_lagging = std::mem::take(&mut list.is_lagging);
                 sorted.retain(|hash| !cached.envelopes.contains_key(hash));
                 let missing: Vec<_> = sorted
@@ -167,12 +181,20 @@ impl FeedCache {
             }
             _ => {}
         }
+        cached.page = None;
         for list in cached.members.values_mut() {
             let served_count = list.served.map_or(0, |served| served.hash_count);
             if list.hashes[served_count..].iter().all(|hash| cached.envelopes.contains_key(hash)) {
                 list.served = list.latest;
             }
         }
+    }
+
+    fn get_refresh_interval(&mut self, directory: &Directory) -> Duration {
+        self.refresh_interval.take_if(|(epoch, _)| *epoch != directory.epoch());
+        let count_guards = || directory.iter_peers_with_role(Role::Guard).count();
+        let compute_entry = || (directory.epoch(), compute_refresh_interval(count_guards()));
+        self.refresh_interval.get_or_insert_with(compute_entry).1
     }
 
     fn evict_feeds(&mut self, now: MonotonicTime) {
@@ -187,6 +209,11 @@ impl FeedCache {
     }
 }
 
+fn compute_refresh_interval(guard_count: usize) -> Duration {
+    (MIN_REFRESH_INTERVAL * guard_count.div_ceil(GUARDS_PER_REFRESH_STEP) as u32)
+        .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
+}
+
 impl CachedFeed {
     /// Asks the members for their new hashes, unless it did so recently. Returns whether it asked.
     fn refresh(
@@ -194,16 +221,16 @@ impl CachedFeed {
         directory: &Directory,
         outbox: &mut Outbox,
         feed: FeedId,
-        now: MonotonicTime,
+        Range { start: now, end: next_refresh_at }: Range<MonotonicTime>,
     ) -> bool {
         self.used_at = now;
         let configuration = feed.get_configuration(directory);
         if self.configuration.replace(configuration.id) != Some(configuration.id) {
-            self.members.clear();
+            (self.members, self.page) = Default::default();
         } else if now < self.refresh_at {
             return false;
         }
-        self.refresh_at = now + REFRESH_INTERVAL;
+        self.refresh_at = next_refresh_at;
         self.requested.clear();
         for member_index in MemberIndex::ALL {
             let list = self.members.entry(member_index).or_default();
@@ -223,13 +250,23 @@ impl CachedFeed {
         now: MonotonicTime,
     ) -> impl Iterator<Item = (MemberIndex, FeedAttestation, &[Digest])> {
         self.members.iter().filter_map(move |(&member_index, list)| {
-            let Snapshot { attestation, hash_count, received_at } = list.served?;
-            let is_usable = now < received_at + MAX_SERVED_AGE || attestation.is_final(feed);
+            let Snapshot { attestation, hash_count, expires_at } = list.served?;
+            let is_usable = now < expires_at || attestation.is_final(feed);
             is_usable.then(|| (member_index, attestation, &list.hashes[..hash_count]))
         })
     }
 
-    fn build_page(&self, feed: FeedId, known_digest: Digest, now: MonotonicTime) -> FeedPage {
+    fn get_page(&mut self, feed: FeedId, known_digest: Digest, now: MonotonicTime) -> FeedPage {
+        // Between two replies, lists only expire.
+        let served_count = self.iter_served_lists(feed, now).count();
+        let cached = self.page.take().filter(|(_, page)| page.attestations.len() == served_count);
+        let entry = cached.unwrap_or_else(|| self.build_page(feed, now));
+        let (digest, page) = &*self.page.insert(entry);
+        let hashes = page.hashes.as_ref().filter(|_| *digest != known_digest).cloned();
+        FeedPage { hashes, attestations: page.attestations.clone() }
+    }
+
+    fn build_page(&self, feed: FeedId, now: MonotonicTime) -> (Digest, FeedPage) {
         let union: BTreeSet<_> =
             self.iter_served_lists(feed, now).flat_map(|(.., hashes)| hashes).copied().collect();
         let attestations = self.iter_served_lists(feed, now).map(|(index, attestation, hashes)| {
@@ -238,13 +275,24 @@ impl CachedFeed {
             (index, (attestation, absent.map(|(position, _)| position).collect()))
         });
         let attestations = attestations.collect();
-        FeedPage { hashes: (compute_digest(&union) != known_digest).then_some(union), attestations }
+        (compute_digest(&union), FeedPage { hashes: Some(union), attestations })
     }
 
     fn estimate_bytes(&self) -> usize {
         let hash_count: usize = self.members.values().map(|list| list.hashes.len()).sum();
         FEED_OVERHEAD_BYTES
             + hash_count * size_of::<Digest>()
-            + self.envelopes.len() * MAX_ENVELOPE_BYTES
+            + self.envelopes.len() * (MAX_ENVELOPE_BYTES + size_of::<Digest>())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refresh_interval_grows_with_the_guards() {
+        let intervals_s = [0, 128, 129, 500, 5000].map(|it| compute_refresh_interval(it).as_secs());
+        assert_eq!(intervals_s, [2, 2, 4, 8, 8]);
     }
 }

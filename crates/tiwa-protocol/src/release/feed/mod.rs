@@ -11,7 +11,7 @@ mod proof;
 mod set;
 
 pub(super) use cache::FeedCache;
-pub use cursor::FeedCursor;
+pub use cursor::{DeferredFeeds, FeedCursor};
 pub use page::{
     FeedAttestation, FeedPage, FeedReply, FeedRequest, MAX_FEED_MESSAGE_BYTES,
     MAX_REQUESTED_ENVELOPES, MAX_REQUESTED_PAGES, PageError, VerifiedPage,

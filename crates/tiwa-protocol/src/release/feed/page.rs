@@ -86,7 +86,8 @@ pub struct FeedPage {
 /// A page that has every envelope that 7 members held a minute ago.
 #[derive(Debug)]
 pub struct VerifiedPage {
-    pub(super) feed: FeedId,
+    /// The page's feed.
+    pub feed: FeedId,
     pub(super) hashes: BTreeSet<Digest>,
     /// At most the log time of an honest member.
     pub(super) log_time_ms: u64,
