@@ -12,6 +12,7 @@ mod release_tests;
 mod restart;
 mod sealed_reads;
 mod seals;
+mod split;
 
 use std::{fmt::Debug, hash::Hash};
 
