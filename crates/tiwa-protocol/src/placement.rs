@@ -74,6 +74,26 @@ pub fn get_shard(directory: &Directory, record_id: &RecordId) -> ShardId {
     directory.find_active_shard(compute_shard(directory.shard_count(), record_id))
 }
 
+/// Whether `record_id` belongs to `configuration`, which need not be active.
+pub fn owns_record(
+    directory: &Directory,
+    configuration: ConfigurationId,
+    record_id: &RecordId,
+) -> bool {
+    compute_shard(directory.get_shard_modulus(configuration), record_id) == configuration.shard
+}
+
+/// Iterates over the shard of `record_id` among `shard_count` shards, and then over those from which
+/// it could have split. Each comes with its modulus, and owns the record only if it has that one.
+pub(crate) fn iter_possible_shards(
+    shard_count: u32,
+    record_id: &RecordId,
+) -> impl Iterator<Item = (ShardId, u32)> + use<> {
+    let ShardId(index) = compute_shard(shard_count, record_id);
+    let moduli = std::iter::successors(Some(shard_count), |it| (it % 2 == 0).then_some(it / 2));
+    moduli.map(move |modulus| (ShardId(index % modulus), modulus))
+}
+
 /// Returns the shard of `record_id` among `shard_count` shards.
 pub fn compute_shard(shard_count: u32, record_id: &RecordId) -> ShardId {
     ShardId((record_id.compute_shard_hash() % u64::from(shard_count)) as u32)

@@ -144,6 +144,23 @@ impl Directory {
         self.get_parameters().shard_count
     }
 
+    /// Whether `shard` has a configuration.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.get_configuration_number(shard).is_some()
+    }
+
+    /// Returns the shard count that decides which records `configuration` owns. No shard splits yet;
+    /// see `journal/shard-split.md`.
+    pub fn get_shard_modulus(&self, _configuration: ConfigurationId) -> u32 {
+        self.shard_count()
+    }
+
+    /// Returns the number of shards over which the feeds of the day `period` spread. It never changes
+    /// once that day can have an entry.
+    pub fn get_feed_shard_count(&self, _period: u32) -> u32 {
+        self.shard_count()
+    }
+
     /// Whether this directory computes its committees instead of holding the shard table. It then
     /// knows no peer's seats, gives each seat its peer's latest incarnation, validates no activation
     /// and serves no update.

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     directory::{Directory, PeerId},
-    placement::{Configuration, ConfigurationId, get_shard},
+    placement::{Configuration, ConfigurationId, owns_record},
     register::{Commit, Header, MAX_RECORDS_PER_SHARD},
     release::{Evidence, EvidenceTable, MAX_SEALED_EVIDENCE},
 };
@@ -183,7 +183,7 @@ impl CommitTable {
             if let Entry::Vacant(entry) = self.0.entry(Seal::hash_item(&commit)) {
                 let (record_id, source) =
                     (commit.proposal.record_id(), commit.proposal.configuration);
-                ignore_unless(get_shard(directory, &record_id) == source.shard)?;
+                ignore_unless(owns_record(directory, source, &record_id))?;
                 entry.insert(commit.verify(&record_id, source)?.into());
             }
         }

@@ -545,7 +545,7 @@ impl Shard {
             ..LossReport::default()
         };
         context.shared.member.start_serving(
-            context.directory.shard_count(),
+            context.directory.get_shard_modulus(self.active.id),
             self.active.id,
             member_index,
             manifest.get_uncertainty(),

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     directory::Directory,
-    placement::{Configuration, ConfigurationId, ShardId, compute_shard},
+    placement::{Configuration, ConfigurationId, ShardId, iter_possible_shards},
     time::{EpochClock, MonotonicTime},
 };
 
@@ -54,7 +54,8 @@ pub struct IncomingRequest {
 pub struct Member {
     pub(super) identity_key: SigningKey,
     pub(super) clock: EpochClock,
-    shard_count: u32,
+    /// The highest of all seats so far.
+    max_modulus: u32,
     pub(super) directory: Option<Arc<Directory>>,
     pub(super) seats: BTreeMap<ShardId, ServedSeat>,
     read_server: ReadServer,
@@ -76,6 +77,7 @@ pub struct ShardUncertainty {
 
 pub(super) struct ServedSeat {
     pub configuration: ConfigurationId,
+    modulus: u32,
     pub member_index: MemberIndex,
     pub uncertainty: ShardUncertainty,
     pub schedule: ReleaseSchedule,
@@ -86,8 +88,8 @@ pub(super) struct ServedSeat {
 
 impl ServedSeat {
     fn to_descriptor(&self) -> SeatDescriptor {
-        let Self { configuration, member_index, uncertainty, .. } = *self;
-        SeatDescriptor { configuration, member_index, uncertainty }
+        let Self { configuration, modulus, member_index, uncertainty, .. } = *self;
+        SeatDescriptor { configuration, modulus, member_index, uncertainty }
     }
 }
 
@@ -112,7 +114,7 @@ impl Member {
         Self {
             identity_key,
             clock: EpochClock::default(),
-            shard_count: 1,
+            max_modulus: 1,
             directory: None,
             seats: BTreeMap::new(),
             read_server: ReadServer::default(),
@@ -123,21 +125,22 @@ impl Member {
         }
     }
 
-    /// Serves `configuration`, one of `shard_count` shards, from the record states in the store.
+    /// Serves `configuration`, one of `modulus` shards, from the record states in the store.
     pub fn start_serving(
         &mut self,
-        shard_count: u32,
+        modulus: u32,
         configuration: ConfigurationId,
         member_index: MemberIndex,
         uncertainty: ShardUncertainty,
     ) {
-        self.shard_count = shard_count;
-        let descriptor = SeatDescriptor { configuration, member_index, uncertainty };
-        self.read_server.add_seat(shard_count, descriptor);
+        self.max_modulus = modulus.max(self.max_modulus);
+        let descriptor = SeatDescriptor { configuration, modulus, member_index, uncertainty };
+        self.read_server.add_seat(descriptor);
         self.seats.insert(
             configuration.shard,
             ServedSeat {
                 configuration,
+                modulus,
                 member_index,
                 uncertainty,
                 schedule: Default::default(),
@@ -332,7 +335,10 @@ impl Member {
         store: &mut dyn RecordStore,
         record_id: RecordId,
     ) -> Result<OpenRecord, Refusal> {
-        let seat = self.seats.get(&compute_shard(self.shard_count, &record_id));
+        let seat =
+            iter_possible_shards(self.max_modulus, &record_id).find_map(|(shard, modulus)| {
+                self.seats.get(&shard).filter(|seat| seat.modulus == modulus)
+            });
         let seat = seat.ok_or(Refusal::NotServing)?.to_descriptor();
         let key = RecordKey { configuration: seat.configuration, record_id };
         if key.is_metadata() {

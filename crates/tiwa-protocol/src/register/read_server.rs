@@ -21,7 +21,7 @@ use super::{
     record_state::RecordState,
 };
 use crate::{
-    placement::{ConfigurationId, compute_shard},
+    placement::{ConfigurationId, iter_possible_shards},
     rate_limit::{RateLimit, TokenBucket},
     time::MonotonicTime,
 };
@@ -37,7 +37,8 @@ pub struct ReadServer(Arc<Mutex<SharedState>>);
 /// Nobody holds its lock during I/O or cryptography.
 #[derive(Default)]
 struct SharedState {
-    shard_count: u32,
+    /// The highest of all seats so far.
+    max_modulus: u32,
     seats: ReadableSeats,
     /// The seats whose rows may not be durable yet.
     unpublished_seats: BTreeSet<ConfigurationId>,
@@ -90,11 +91,14 @@ impl ReadServer {
             return Err(Refusal::Malformed);
         };
         let mut state = self.lock_state();
-        let shard = compute_shard(state.shard_count.max(1), &request.record_id);
-        let configuration = ConfigurationId { shard, number: request.configuration_number };
-        let key = RecordKey { configuration, record_id: request.record_id };
-        let seat = state.seats.find_seat(&key).ok_or(Refusal::NotServing)?.descriptor;
-        state.seats.stop_earlier_reads(&key);
+        let (record_id, number) = (request.record_id, request.configuration_number);
+        let find_seat = |(shard, modulus)| {
+            let key = RecordKey { configuration: ConfigurationId { shard, number }, record_id };
+            Some(state.seats.find_seat(&key)?.descriptor).filter(|seat| seat.modulus == modulus)
+        };
+        let seat = iter_possible_shards(state.max_modulus.max(1), &record_id).find_map(find_seat);
+        let seat = seat.ok_or(Refusal::NotServing)?;
+        state.seats.stop_earlier_reads(&RecordKey { configuration: seat.configuration, record_id });
         Ok(seat)
     }
 
@@ -128,9 +132,9 @@ impl ReadServer {
         Ok(Reply::Sealed { configuration, outgoing, body: Box::new(result?) })
     }
 
-    pub(super) fn add_seat(&self, shard_count: u32, seat: SeatDescriptor) {
+    pub(super) fn add_seat(&self, seat: SeatDescriptor) {
         let mut state = self.lock_state();
-        state.shard_count = shard_count;
+        state.max_modulus = seat.modulus.max(state.max_modulus);
         state.seats.add_seat(seat);
         state.unpublished_seats.insert(seat.configuration);
     }

@@ -26,6 +26,8 @@ const MAX_STOPPED_RECORDS: usize = 4096;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct SeatDescriptor {
     pub configuration: ConfigurationId,
+    /// The shard count that decides which records the seat has.
+    pub modulus: u32,
     pub member_index: MemberIndex,
     pub uncertainty: ShardUncertainty,
 }

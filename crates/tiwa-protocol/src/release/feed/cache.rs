@@ -96,7 +96,9 @@ impl FeedCache {
         let (mut is_refreshed, next_refresh_at) =
             (false, now + self.get_refresh_interval(directory));
         for feed in feeds.into_iter().take(MAX_REQUESTED_PAGES) {
-            if feed.period <= last_period && feed.lane < FAN_OUT.max(directory.shard_count()) {
+            if feed.period <= last_period
+                && feed.lane < FAN_OUT.max(directory.get_feed_shard_count(feed.period))
+            {
                 let cached = self.feeds.entry(feed).or_default();
                 is_refreshed |= cached.refresh(directory, outbox, feed, now..next_refresh_at);
             }

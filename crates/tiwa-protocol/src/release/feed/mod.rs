@@ -99,7 +99,7 @@ impl FeedId {
             level_end += level_width;
         }
         let lanes = (1..=fan_out).map(|child_number| lane + child_number * level_width);
-        let lanes = lanes.take_while(|&lane| lane < u64::from(directory.shard_count()));
+        let lanes = lanes.take_while(|&lane| lane < self.get_shard_count(directory));
         lanes.map(|lane| Self { lane: lane as u32, ..self }).collect()
     }
 
@@ -116,9 +116,13 @@ impl FeedId {
         directory.get_configuration(self.get_shard(directory))
     }
 
+    fn get_shard_count(self, directory: &Directory) -> u64 {
+        directory.get_feed_shard_count(self.period).into()
+    }
+
     fn get_shard(self, directory: &Directory) -> ShardId {
         let first_shard = hash_value("tiwa/1/feed-shard", &self.period).to_u64() >> 1;
-        ShardId(((first_shard + u64::from(self.lane)) % u64::from(directory.shard_count())) as u32)
+        ShardId(((first_shard + u64::from(self.lane)) % self.get_shard_count(directory)) as u32)
     }
 
     /// Whether a member accepts entries at `log_time_ms`.

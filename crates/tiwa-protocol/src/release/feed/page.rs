@@ -111,6 +111,16 @@ pub(super) fn compute_digest<'a>(hashes: impl IntoIterator<Item = &'a Digest>) -
     hash_value("tiwa/1/feed-content", &hashes.into_iter().collect::<Vec<_>>())
 }
 
+/// Returns what an attestation is about. With another shard count for the day, a stale directory would
+/// look for the feed in a committee that truthfully holds none of it.
+fn describe_feed(
+    directory: &Directory,
+    configuration: ConfigurationId,
+    feed: FeedId,
+) -> (Digest, ConfigurationId, FeedId, u64) {
+    (directory.network_id(), configuration, feed, feed.get_shard_count(directory))
+}
+
 /// Whether 7 of `attestations` show that no delivery to `feed` waits for a handoff.
 pub(super) fn has_settled_quorum(feed: FeedId, attestations: &[FeedAttestation]) -> bool {
     [Capacity::Available, Capacity::Full].into_iter().any(|capacity| {
@@ -135,8 +145,11 @@ impl FeedAttestation {
             is_unconfirmed: context.member.is_absence_unconfirmed(configuration.shard),
             capacity,
         };
-        let network_id = context.directory.network_id();
-        let value = (network_id, configuration, feed, compute_digest(hashes), statement);
+        let value = (
+            describe_feed(context.directory, configuration, feed),
+            compute_digest(hashes),
+            statement,
+        );
         let signature = context.member.identity_key().sign_value(ATTESTATION_DOMAIN, &value);
         Self { statement, signature }
     }
@@ -150,7 +163,7 @@ impl FeedAttestation {
         digest: Digest,
     ) -> bool {
         let configuration = feed.get_configuration(directory);
-        let value = (directory.network_id(), configuration.id, feed, digest, self.statement);
+        let value = (describe_feed(directory, configuration.id, feed), digest, self.statement);
         let key = configuration.get_seat(member_index).identity_key;
         key.verify_value(ATTESTATION_DOMAIN, &value, &self.signature).is_ok()
     }

@@ -76,7 +76,7 @@ impl FiringProof {
         period_and_hash: (u32, Digest),
     ) -> bool {
         let shard = self.source.configuration.shard;
-        if shard.0 >= directory.shard_count() || self.signatures.len() != THRESHOLD {
+        if !directory.has_shard(shard) || self.signatures.len() != THRESHOLD {
             return false;
         }
         let committee = directory.get_configuration(shard);

@@ -50,7 +50,9 @@ fn send_lie(network: &mut Network, liar: PeerId, feed: FeedId, lie: Lie) {
     let statement = (network.get_time_ms(), log_time_ms, lie == Lie::Unconfirmed, capacity_index);
     let (configuration, digest) =
         (network.get_configuration().id, hash_value("tiwa/1/feed-content", &hashes));
-    let value = (network.directory.network_id(), configuration, feed, digest, statement);
+    let shard_count = network.directory.get_feed_shard_count(feed.period);
+    let value =
+        (network.directory.network_id(), configuration, feed, shard_count, digest, statement);
     let signature =
         network.peers[liar.0 as usize].key.sign_value("tiwa/1/feed-attestation", &value);
     let attestation = decode(&encode(&(statement, signature))).unwrap();
