@@ -50,4 +50,4 @@ In virtual time a guard, a relay and a leaf each had the new address listed with
 
 ## Not done
 
-A peer without a forwarded port still cannot join. The switch from root to the package's user was tried by hand, and has no test, because the tests' user namespace has only one user.
+A peer without a forwarded port still cannot join. The switch from root to the package's user was checked in one run, and has no test, because the tests' user namespace has only one user.
