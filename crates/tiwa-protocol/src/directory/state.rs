@@ -108,7 +108,7 @@ pub struct Directory {
     /// The log time from which the listed peers' states allow seal demands.
     #[serde(skip)]
     seal_demands_from_ms: Arc<OnceLock<u64>>,
-    /// In a compact directory, the certified hash of the shard table that it lacks.
+    /// In a compact directory, the certified hash of the tables that it lacks.
     #[serde(skip)]
     pub(super) shards_hash: Option<Digest>,
     /// Always set in a compact directory. Otherwise it follows from `shards`.
@@ -501,7 +501,7 @@ impl Directory {
             authorities: self.authorities.compute_hash(),
             parameters: self.parameters.compute_hash(),
             peers: self.peers.compute_hash(),
-            shards: self.shards_hash.unwrap_or_else(|| self.shards.compute_hash()),
+            shards: self.shards_hash.unwrap_or_else(|| self.hash_omitted_tables()),
             revocations: self.revocations.compute_hash(),
             extensions,
         }

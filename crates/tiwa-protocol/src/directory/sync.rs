@@ -112,7 +112,7 @@ pub(super) struct Update {
     revocations: TableDelta<(GroupId, VerifyingKey)>,
     peer_tables: Option<(TableDelta<ActivationRecord>, TableDelta<PeerInfo>)>,
     /// The last encoded field. Stored format 1 ends before it.
-    extensions: ExtensionDelta,
+    pub extensions: ExtensionDelta,
 }
 
 impl Update {
@@ -213,7 +213,8 @@ impl Directory {
         let mut compact = self.clone();
         if self.has_rules_v5() && !self.is_compact() {
             compact.discard_shard_table();
-            compact.shards_hash = Some(self.shards.compute_hash());
+            compact.remove_omitted_rows();
+            compact.shards_hash = Some(self.hash_omitted_tables());
             (compact.activations, compact.former_peers) = Default::default();
         }
         Self::from_bytes(&compact.to_bytes()).expect("a stored directory decodes")

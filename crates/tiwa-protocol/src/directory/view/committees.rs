@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tiwa_crypto::{hash::Digest, vss::SHARE_COUNT};
 
-use super::{shard_array::ShardArray, skip_mask::SkipMask};
+use super::{omitted_tables::OMITTED_TABLES, shard_array::ShardArray, skip_mask::SkipMask};
 use crate::{
     directory::{
         Directory, PeerId, PeerStatus,
@@ -88,9 +88,11 @@ impl Directory {
         masks
     }
 
-    /// Replaces the hash of a peer's table of masks in `hashes` with the hashes of a client's arrays.
+    /// Turns the hashes of the extension tables into those of a client's tables and arrays.
     pub(in crate::directory) fn add_summary_hashes(&self, hashes: &mut Vec<(TableId, Digest)>) {
-        hashes.retain(|&(table_id, _)| table_id != TableId::SkipMasks || self.is_compact());
+        let is_omitted =
+            |table_id| table_id == TableId::SkipMasks || OMITTED_TABLES.contains(&table_id);
+        hashes.retain(|&(table_id, _)| self.is_compact() || !is_omitted(table_id));
         hashes.push((TableId::ShardSummaries, self.get_summaries().compute_hash()));
         hashes.push((TableId::SkipMasks, self.collect_skip_masks().compute_hash()));
     }

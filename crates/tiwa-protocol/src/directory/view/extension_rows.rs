@@ -5,7 +5,7 @@ use tiwa_crypto::vss::SHARE_COUNT;
 
 use super::column::{Column, KeyList};
 use crate::directory::{
-    CodeId, PeerId,
+    PeerId,
     extension::{ExtensionRow, TableId},
     relays::EXIT_COUNT,
 };
@@ -18,7 +18,6 @@ pub(in crate::directory) const PACKED_TABLES: &[TableId] = &[
     TableId::SeatlessPeers,
     TableId::CommitteeExceptions,
     TableId::LeafExits,
-    TableId::JoinCodes,
     TableId::SkipMasks,
 ];
 const MAX_FIELD_COUNT: usize = SHARE_COUNT;
@@ -39,7 +38,6 @@ fn list_fields(row: &ExtensionRow) -> Vec<u64> {
         | ExtensionRow::RestoredShard { number, verdict_epoch: epoch } => vec![number, epoch],
         ExtensionRow::CommitteeException(ref ids) => ids.iter().map(|id| id.0.into()).collect(),
         ExtensionRow::LeafExits { exits } => exits.map(u64::from).to_vec(),
-        ExtensionRow::JoinCode(CodeId(code_id)) => vec![code_id],
         _ => Vec::new(),
     }
 }
@@ -61,7 +59,6 @@ fn build_row(table_id: TableId, fields: &[u64]) -> Option<ExtensionRow> {
             let positions: [u64; EXIT_COUNT] = positions.try_into().ok()?;
             ExtensionRow::LeafExits { exits: positions.map(|position| position as _) }
         }
-        (TableId::JoinCodes, &[code_id]) => ExtensionRow::JoinCode(CodeId(code_id)),
         _ => return None,
     })
 }

@@ -12,6 +12,7 @@ mod download;
 mod extension_rows;
 #[cfg(test)]
 mod measurements;
+mod omitted_tables;
 mod peer_rows;
 mod row_batch;
 mod shard_array;

@@ -129,6 +129,40 @@ fn committee_of_low_ranks_is_listed_and_a_settled_network_has_no_exception() {
 }
 
 #[test]
+fn mass_repair_adds_under_a_byte_a_shard_to_a_snapshot() {
+    const SHARD_COUNT: u32 = 4000;
+    let mut model = ChurnModel::new(300, SHARD_COUNT, 13);
+    let (genesis, mut max_count) = (model.genesis.verify_compact().unwrap(), 0);
+    let count_bytes =
+        |server: &Directory| encode(&server.serve_view(&ViewRequest::default())).len();
+    let max_bytes = count_bytes(&model.directory) + SHARD_COUNT as usize;
+    for peer_id in model.draw_active_peers(60) {
+        model.add_statement(peer_id, StatementKind::Leave);
+    }
+    for _ in 0..8 {
+        model.advance_epoch(2000);
+        assert!(count_bytes(&model.directory) < max_bytes);
+        max_count = max_count.max(count_exceptions(&model.directory));
+        assert_same_view(&sync_view(&model.directory, &genesis), &model.directory);
+    }
+    assert!(max_count > SHARD_COUNT as usize / 2);
+}
+
+#[test]
+fn omitted_tables_reach_no_client_and_stay_certified() {
+    let mut model = ChurnModel::new(20, 16, 14);
+    (0..20).for_each(|_| model.run_second(40.0));
+    let server = &model.directory;
+    let count_rows = |it: &Directory| it.extensions.iter_rows(TableId::JoinBuckets).count();
+    let clients = [sync_view(server, &model.genesis.verify().unwrap()), server.copy_compact()];
+    assert!(count_rows(server) > 0 && clients.iter().all(|client| count_rows(client) == 0));
+    assert!(clients.iter().all(|client| client.hash_public_tables() == server.get_public_hash()));
+    let mut forged = server.clone();
+    forged.remove_omitted_rows();
+    assert_ne!(forged.hash_public_tables(), server.get_public_hash());
+}
+
+#[test]
 fn pushed_updates_are_verified_together_across_changes_of_the_authorities() {
     let mut model = ChurnModel::new(30, 32, 5);
     let (client, mut download) =

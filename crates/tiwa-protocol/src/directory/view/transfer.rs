@@ -11,7 +11,9 @@ use tiwa_crypto::{
     memory_limit::{MAX_ELEMENT_BYTES, deserialize_within_limit},
 };
 
-use super::{PACKED_TABLES, RowBatch, ShardSummary, column::KeyList};
+use super::{
+    PACKED_TABLES, RowBatch, ShardSummary, column::KeyList, omitted_tables::OMITTED_TABLES,
+};
 use crate::directory::{
     AuthorityProof, Directory, Scope, SyncError, SyncRequest, extension::TableId, sync::Update,
     table::Table,
@@ -88,7 +90,7 @@ pub(super) struct CompactRows {
     batches: Vec<RowBatch>,
     removed_peers: Removals,
     removed_extension_rows: Vec<(TableId, Removals)>,
-    /// The header covers the shard table, which the receiver lacks.
+    /// The header covers the shard table and the omitted ones, which the receiver lacks.
     shards_hash: Digest,
 }
 
@@ -162,6 +164,7 @@ impl ViewPart {
             Content::Compact(update, rows) => {
                 insert_batches(&rows.batches, next)?;
                 next.insert_update_rows(update, old_epoch, Scope::Client);
+                next.remove_omitted_rows();
                 next.shards_hash = Some(rows.shards_hash);
                 for key in rows.removed_peers.list_keys(next.peers.iter().map(|row| row.0))? {
                     next.peers.remove(key, update.header.number);
@@ -364,6 +367,7 @@ impl Directory {
     ) -> Option<Vec<ViewPart>> {
         let base_epoch = self.find_common_epoch(view_base.request);
         let mut update = self.create_update_of_small_tables(base_epoch, Scope::Client)?;
+        update.extensions.retain(|table_id, _| !OMITTED_TABLES.contains(table_id));
         let is_same_branch = base_epoch == view_base.request.base_epoch;
         let known_until_ms = if is_same_branch { view_base.known_until_ms } else { 0 };
         let steps = progress.iter().take(MAX_PROGRESS_STEPS);
@@ -416,7 +420,7 @@ impl Directory {
             batches: builder.batches,
             removed_peers: Removals::new(&self.peers, base_epoch, base.map(|it| &it.peers)),
             removed_extension_rows,
-            shards_hash: self.shards.compute_hash(),
+            shards_hash: self.hash_omitted_tables(),
         };
         builder.parts.push(ViewPart(Content::Compact(update.into(), rows)));
         Some(builder.parts)
