@@ -54,7 +54,7 @@ The script that found the stall's bug kills 5 authorities during 16 handoffs. In
 
 ## The leak that remains
 
-The aim was a handoff score within 2 points of chance after 1,000 reads at 5 times the planned churn. **That holds for handoffs, and not for the score.**
+The aim was a handoff score within 2 points of chance after 1,000 reads at 5 times the planned churn. **That held for handoffs, and not for the score,** until [exit relays answered for failed members](hidden-member-failures.md).
 
 A real run of 64 peers has one departure in 2 minutes at that churn, which is too few to resample 1,000 reads. `handoff_privacy.rs` instead forces failures in virtual time, and weights each phase by its rate.
 The circuits of one run, as (requests, replies, long replies):
