@@ -153,6 +153,10 @@ impl RoundTrips {
             let recent = &mut samples[..sample_count.min(EARLY_SAMPLE_COUNT)];
             let max_early_slot = find_percentile(recent, 50).mul_f64(MAX_EARLY_SLOT_FACTOR);
             self.early_slot = find_percentile(recent, EARLY_SLOT_PERCENTILE).min(max_early_slot);
+            // No slot hides a circuit beyond the latest first slot, so those do not delay the others.
+            if find_percentile(&mut samples, 50) <= MAX_FIRST_SLOT {
+                samples.retain(|&sample| sample <= MAX_FIRST_SLOT);
+            }
             let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE]
                 .map(|percentile| find_percentile(&mut samples, percentile));
             let first_slot = tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN;
@@ -207,35 +211,38 @@ mod tests {
         }
     }
 
-    #[test]
-    fn slow_relay_raises_the_first_slot_and_the_early_one_by_at_most_35_percent() {
-        for (late_period, expected_ms) in [(12, 400), (6, 540)] {
-            let (mut schedule, link_rate) = (ReplySchedule::default(), LinkRate::default());
-            let shape = CircuitShape { has_early_reply: true, ..build_shape((0, 0)) };
-            for index in 0..2000 {
-                let round_trip =
-                    Duration::from_millis(if index % late_period == 0 { 1400 } else { 400 });
-                schedule.schedule_reply(round_trip, shape, link_rate);
-            }
-            assert_eq!(
-                schedule.get_early_delay(shape, link_rate),
-                Some(Duration::from_millis(expected_ms))
-            );
-            assert_eq!(schedule.schedule_reply(Duration::ZERO, shape, link_rate), MAX_FIRST_SLOT);
+    /// `get_round_trip_ms` takes a rank from 0 to 99.
+    fn train_schedule(get_round_trip_ms: impl Fn(u64) -> u64) -> ReplySchedule {
+        let mut schedule = ReplySchedule::default();
+        for index in 0..2000 {
+            let round_trip = Duration::from_millis(get_round_trip_ms(index * 37 % 100));
+            schedule.schedule_reply(round_trip, build_shape((0, 0)), LinkRate::default());
         }
+        schedule
+    }
+
+    fn compute_first_slot_ms(get_round_trip_ms: impl Fn(u64) -> u64) -> u128 {
+        let mut schedule = train_schedule(get_round_trip_ms);
+        schedule
+            .schedule_reply(Duration::ZERO, build_shape((0, 0)), LinkRate::default())
+            .as_millis()
     }
 
     #[test]
-    fn first_slot_covers_unequal_delays() {
-        let mut schedule = ReplySchedule::default();
-        let mut schedule_ms = |round_trip_ms| {
-            let round_trip = Duration::from_millis(round_trip_ms);
-            schedule
-                .schedule_reply(round_trip, build_shape((0, 0)), LinkRate::default())
-                .as_millis()
-        };
-        (0..2000).for_each(|index| _ = schedule_ms(300 + 4 * (index % 100)));
-        assert!(schedule_ms(0) >= 300 + 4 * 99);
+    fn slow_relay_raises_the_first_slot_little_but_unequal_delays_are_covered() {
+        assert_eq!(compute_first_slot_ms(|rank| if rank < 85 { 400 } else { 1400 }), 425);
+        assert!(compute_first_slot_ms(|rank| 300 + 4 * rank) >= 300 + 4 * 99);
+        assert_eq!(compute_first_slot_ms(|rank| if rank < 85 { 400 } else { 800 }), 825);
+    }
+
+    #[test]
+    fn late_circuits_raise_the_early_slot_by_at_most_35_percent() {
+        for (late_percent, late_ms, expected_ms) in [(8, 1400, 400), (8, 800, 400), (16, 800, 540)]
+        {
+            let schedule = train_schedule(|rank| if rank < late_percent { late_ms } else { 400 });
+            let delay = schedule.get_early_delay(build_shape((0, 0)), LinkRate::default());
+            assert_eq!(delay, Some(Duration::from_millis(expected_ms)));
+        }
     }
 
     #[test]
