@@ -74,17 +74,23 @@ impl CoreShape {
         (if self.leaf_count > 0 { core_cells.min(leaf_cells) } else { core_cells }) as u64
     }
 
-    /// Returns the rates from a leaf, towards a leaf and between relays. All have the level's tick.
+    /// Returns the rates from a leaf, towards a leaf and between relays.
     pub fn compute_rates(self, level: LinkRate) -> [LinkRate; 3] {
         let from_leaf = usize::from(level.cells_per_frame);
         let member_percent = EXIT_COUNT * from_leaf * (100 + TOWARDS_LEAF_PERCENT);
         let core_cells = (self.count_core_hops() * member_percent * CORE_PERCENT / (100 * 100))
             .max(self.relay_count * MIN_CORE_MULTIPLE * from_leaf);
-        let towards_leaf = (from_leaf * TOWARDS_LEAF_PERCENT).div_ceil(100);
-        [from_leaf, towards_leaf, core_cells.div_ceil(self.core_link_count)].map(|cell_count| {
-            let cells_per_frame = cell_count.min(LinkRate::MAX_CELLS_PER_FRAME.into()) as u16;
-            LinkRate { cells_per_frame, ..level }
-        })
+        let set_frame_length = |rate: LinkRate, cell_count: usize| LinkRate {
+            cells_per_frame: cell_count.min(LinkRate::MAX_CELLS_PER_FRAME.into()) as u16,
+            ..rate
+        };
+        let from_leaf = lengthen_leaf_tick(level);
+        let towards_leaf_cells = usize::from(from_leaf.cells_per_frame) * TOWARDS_LEAF_PERCENT;
+        [
+            set_frame_length(from_leaf, from_leaf.cells_per_frame.into()),
+            set_frame_length(from_leaf, towards_leaf_cells.div_ceil(100)),
+            set_frame_length(level, core_cells.div_ceil(self.core_link_count)),
+        ]
     }
 
     /// Sums, over all members, the core links of a circuit to each.
@@ -110,7 +116,6 @@ impl AssignedLink {
     /// Returns this end's parameters at `level`, or `None` if the link is not padded.
     pub fn describe_padding(self, topology: &Topology, level: LinkRate) -> Option<PaddedLink> {
         let [from_leaf, towards_leaf, core] = topology.shape().compute_rates(level);
-        let [from_leaf, towards_leaf] = [from_leaf, towards_leaf].map(lengthen_leaf_tick);
         let (send_rate, receive_rate, circuits) = match self.purpose {
             LinkPurpose::Core => (core, core, CircuitDirection::Both),
             LinkPurpose::Leaf if self.is_outgoing => {
