@@ -11,7 +11,7 @@ use std::{
 
 use nix::sys::resource::{Resource, getrlimit};
 use tiwa_protocol::link::LinkPurpose;
-use tiwa_transport::{Acceptor, Connection, QuicAcceptor, UdpSockets};
+use tiwa_transport::{Acceptor, BufferGauge, Connection, QuicAcceptor, UdpSockets};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     time::{Instant, sleep_until},
@@ -26,7 +26,7 @@ use crate::{
     direct_links::DirectLinks,
     feed_server::{self, FeedServer},
     guard_links::ClientServer,
-    quic_clients::QuicClientLimits,
+    quic_clients::{ConnectionTask, QuicClientLimits},
 };
 
 /// Most handshakes from the addresses of listed peers, and separately from all other addresses.
@@ -111,21 +111,31 @@ impl Listener {
 
     pub fn accept_quic_clients(self: Arc<Self>, acceptor: QuicAcceptor) {
         tokio::spawn(async move {
-            let mut limits = QuicClientLimits::default();
-            while let Some(attempt) = acceptor.receive_attempt().await {
+            let (mut limits, clock) = (QuicClientLimits::default(), self.context.clock);
+            loop {
+                let attempt = tokio::select! {
+                    biased;
+                    () = clock.sleep_until(limits.get_check_time()) => {
+                        limits.limit_buffers(clock.now());
+                        continue;
+                    }
+                    attempt = acceptor.receive_attempt() => attempt,
+                };
+                let Some(attempt) = attempt else { return };
                 let source_ip = attempt.get_source().ip().to_canonical();
-                let Some((attempt, permit)) =
-                    limits.admit_attempt(attempt, self.context.clock.now())
-                else {
+                let Some((attempt, permit)) = limits.admit_attempt(attempt, clock.now()) else {
                     continue;
                 };
-                let listener = self.clone();
-                tokio::spawn(async move {
-                    if let Ok(connection) = attempt.accept().await {
+                let (listener, gauge) = (self.clone(), BufferGauge::default());
+                let handshake = attempt.accept(gauge.clone());
+                let task = tokio::spawn(async move {
+                    if let Ok(connection) = handshake.await {
                         listener.admit_connection(connection, source_ip).await;
                     }
                     drop(permit);
                 });
+                let (source_id, handle) = (compute_source_id(source_ip), task.abort_handle());
+                limits.add_task(ConnectionTask { source_id, gauge, handle });
             }
         });
     }

@@ -1,19 +1,24 @@
-//! Bounds the handshakes and the connections of a guard's clients on QUIC. The others use TCP.
+//! Bounds the handshakes, the connections and the buffers of a guard's clients on QUIC. The others use TCP.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use tiwa_protocol::{link::SourceId, time::MonotonicTime};
-use tiwa_transport::QuicAttempt;
+use tiwa_transport::{BufferGauge, QuicAttempt};
+use tokio::task::AbortHandle;
 
-use crate::connection_pool::compute_source_id;
+use crate::{connection_pool::compute_source_id, reply_budget::select_excess_links};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// In a period. Further attempts first prove their address, which costs them a round trip.
 const MAX_UNVALIDATED_HANDSHAKES: usize = 32;
 const MAX_HANDSHAKES: usize = 512;
-/// Each can make the guard buffer 0.9 MiB, which the kernel's limits on TCP do not cover.
 const MAX_CONNECTIONS: usize = 1536;
 const MAX_CONNECTIONS_PER_SOURCE: usize = 128;
+/// Of all connections' incomplete and unread messages. One connection can have 0.9 MiB, which the
+/// kernel's limits on TCP do not cover.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// The buffers can exceed their limit by what arrives in this time.
+const BUFFER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The number of a counter's clones, less the original, is its value.
 type Counter = Arc<()>;
@@ -24,6 +29,15 @@ pub struct QuicClientLimits {
     handshake_count: usize,
     connections: Counter,
     source_connections: HashMap<SourceId, Counter>,
+    tasks: Vec<ConnectionTask>,
+    buffers_checked_at: MonotonicTime,
+}
+
+/// The task that serves one connection.
+pub struct ConnectionTask {
+    pub source_id: SourceId,
+    pub gauge: BufferGauge,
+    pub handle: AbortHandle,
 }
 
 /// Counts a connection until it is dropped.
@@ -51,6 +65,28 @@ impl QuicClientLimits {
             Err(Rejection::OverLimit) => drop(attempt),
         }
         None
+    }
+
+    pub fn add_task(&mut self, task: ConnectionTask) {
+        self.tasks.push(task);
+    }
+
+    /// Returns when [`Self::limit_buffers`] is next due.
+    pub fn get_check_time(&self) -> Option<MonotonicTime> {
+        (!self.tasks.is_empty()).then(|| self.buffers_checked_at + BUFFER_CHECK_INTERVAL)
+    }
+
+    /// Ends connections until the others buffer at most [`MAX_BUFFERED_BYTES`].
+    pub fn limit_buffers(&mut self, now: MonotonicTime) {
+        self.buffers_checked_at = now;
+        self.tasks.retain(|task| !task.handle.is_finished());
+        let tasks = self.tasks.iter().enumerate();
+        let links = tasks
+            .map(|(index, task)| (task.gauge.estimate_buffered_bytes(), index, task.source_id))
+            .filter(|&(bytes, ..)| bytes > 0);
+        for index in select_excess_links(links.collect(), MAX_BUFFERED_BYTES) {
+            self.tasks[index].handle.abort();
+        }
     }
 
     fn acquire_permit(

@@ -44,27 +44,35 @@ impl ReplyBudget {
     }
 
     fn close_excess_links(&self, senders: &mut HashMap<LinkId, LinkSender>) {
-        let mut links: Vec<_> = (self.sources.iter())
-            .filter_map(|(&id, &source)| Some((senders.get(&id)?.get_unsent_bytes(), id, source)))
-            .collect();
-        links.sort_unstable();
-        // A link's rank is what its source holds once the source's larger links are closed.
-        let mut source_bytes = HashMap::<SourceId, usize>::new();
-        let mut ranked_links = Vec::from_iter(links.into_iter().map(|(bytes, link_id, source)| {
-            let rank = source_bytes.entry(source).or_default();
-            *rank += bytes;
-            (Reverse(*rank), bytes, link_id)
-        }));
-        ranked_links.sort_unstable();
-        let mut total_bytes: usize = source_bytes.values().sum();
-        for (_, bytes, link_id) in ranked_links {
-            if total_bytes <= MAX_UNSENT_BYTES {
-                break;
-            }
-            total_bytes -= bytes;
+        let links = (self.sources.iter())
+            .filter_map(|(&id, &source)| Some((senders.get(&id)?.get_unsent_bytes(), id, source)));
+        for link_id in select_excess_links(links.collect(), MAX_UNSENT_BYTES) {
             senders.remove(&link_id).into_iter().for_each(LinkSender::abort_link);
         }
     }
+}
+
+/// Each of `links` is its bytes, its key and its source. Returns the keys of those to close, so that
+/// the others hold at most `max_bytes`: each time the largest link of the source with the most.
+pub fn select_excess_links<Key: Ord>(
+    mut links: Vec<(usize, Key, SourceId)>,
+    max_bytes: usize,
+) -> Vec<Key> {
+    links.sort_unstable();
+    // A link's rank is what its source holds once the source's larger links are closed.
+    let mut source_bytes = HashMap::<SourceId, usize>::new();
+    let mut ranked_links = Vec::from_iter(links.into_iter().map(|(bytes, key, source)| {
+        let rank = source_bytes.entry(source).or_default();
+        *rank += bytes;
+        (Reverse(*rank), bytes, key)
+    }));
+    ranked_links.sort_unstable();
+    let mut total_bytes: usize = source_bytes.values().sum();
+    Vec::from_iter(ranked_links.into_iter().map_while(|(_, bytes, key)| {
+        let is_excess = total_bytes > max_bytes;
+        total_bytes -= bytes;
+        is_excess.then_some(key)
+    }))
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ mod throttle;
 mod tls;
 mod traffic;
 
-pub use client_quic::{QuicAcceptor, QuicAttempt};
+pub use client_quic::{BufferGauge, QuicAcceptor, QuicAttempt};
 pub use clock::Clock;
 pub use datagram_socket::{DatagramBatch, DatagramSocket, UdpSockets};
 pub use dialer::{ByteStream, Dialer};

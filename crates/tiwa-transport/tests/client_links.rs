@@ -19,8 +19,8 @@ use tiwa_protocol::{
     overlay::{AccessMessage, BatchSize},
 };
 use tiwa_transport::{
-    Acceptor, ByteStream, Clock, Connection, Connector, DatagramBatch, DatagramSocket, Dialer,
-    LinkOptions, QuicAcceptor, TransportError, UdpSockets,
+    Acceptor, BufferGauge, ByteStream, Clock, Connection, Connector, DatagramBatch, DatagramSocket,
+    Dialer, LinkOptions, QuicAcceptor, TransportError, UdpSockets,
 };
 use tokio::{
     io::duplex,
@@ -63,6 +63,7 @@ impl DatagramSocket for LossySocket {
 struct Guard {
     address: SocketAddr,
     acceptor: QuicAcceptor,
+    gauge: BufferGauge,
     _listener: TcpListener,
     _task: JoinSet<()>,
 }
@@ -87,7 +88,7 @@ impl Guard {
                 while endpoint.receive_datagrams(clock.now(), &mut |_| false) {}
             }
         });
-        Self { address, acceptor, _listener: listener, _task: task }
+        Self { address, acceptor, gauge: BufferGauge::default(), _listener: listener, _task: task }
     }
 
     /// Returns the client's end and the guard's. The guard first validates the address.
@@ -96,7 +97,7 @@ impl Guard {
             loop {
                 let attempt = self.acceptor.receive_attempt().await.unwrap();
                 if attempt.is_source_validated() {
-                    return attempt.accept().await;
+                    return attempt.accept(self.gauge.clone()).await;
                 }
                 attempt.request_validation();
             }
@@ -152,6 +153,24 @@ async fn loss_reorders_messages_only_as_far_as_their_order_allows() {
     }
     sender.send_message(vec![0; OPTIONS.max_message_bytes + 1]);
     assert!(matches!(link.receive_message().await, Err(TransportError::MessageTooLarge(_))));
+}
+
+#[tokio::test]
+async fn gauge_counts_unread_messages_until_the_guard_has_read_them() {
+    let guard = Guard::start().await;
+    let [(_link, sender, writer), (mut link, _sender, _writer)] =
+        guard.open_link().await.map(|connection| connection.into_link(OPTIONS));
+    (0..20).for_each(|_| sender.send_message(vec![2; 20_000]));
+    tokio::spawn(writer.run());
+    while sender.get_unsent_bytes() > 0 && guard.gauge.estimate_buffered_bytes() < 400_000 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(guard.gauge.estimate_buffered_bytes() >= 400_000);
+    for _ in 0..20 {
+        link.receive_message().await.unwrap();
+    }
+    assert!(link.receive_message().now_or_never().is_none());
+    assert_eq!(guard.gauge.estimate_buffered_bytes(), 0);
 }
 
 #[tokio::test]

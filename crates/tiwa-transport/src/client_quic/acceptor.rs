@@ -10,7 +10,9 @@ use quinn::{Endpoint, Incoming};
 use rustls::sign::CertifiedKey;
 use tiwa_crypto::hash::Digest;
 
-use super::{DatagramQueue, SharedSocket, config, socket::start_endpoint, split_connection};
+use super::{
+    BufferGauge, DatagramQueue, SharedSocket, config, socket::start_endpoint, split_connection,
+};
 use crate::{
     Connection, TransportError,
     endpoint::{Carrier, HANDSHAKE_TIMEOUT, check_client_purpose, parse_hello, run_handshake},
@@ -68,11 +70,11 @@ impl QuicAttempt {
         let _ = self.incoming.retry();
     }
 
-    /// Completes the handshake, which also validates the address.
-    pub async fn accept(self) -> Result<Connection, TransportError> {
+    /// Completes the handshake, which also validates the address. `gauge` then measures the connection.
+    pub async fn accept(self, gauge: BufferGauge) -> Result<Connection, TransportError> {
         run_handshake(2 * HANDSHAKE_TIMEOUT, async {
             let connection = self.incoming.await.map_err(io::Error::from)?;
-            let (mut reader, writer) = split_connection(connection);
+            let (mut reader, writer) = split_connection(connection, Some(gauge));
             let hello = reader.read_message(MAX_HELLO_BYTES, None).await?;
             let purpose = check_client_purpose(parse_hello(&hello, self.network_id)?)?;
             Ok(Connection { carrier: Carrier::Quic(reader, writer), remote_key: None, purpose })

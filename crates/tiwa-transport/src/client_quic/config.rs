@@ -17,7 +17,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Ends the connection of a client or a guard that has stopped without closing it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 /// What a guard buffers for each client. It allows 60 Mbit/s at a round trip of 100 ms.
-const UPLOAD_WINDOW_BYTES: u32 = 768 << 10;
+pub const UPLOAD_WINDOW_BYTES: u32 = 768 << 10;
 const DOWNLOAD_WINDOW_BYTES: u32 = 4 << 20;
 /// Above the circuits of the largest write.
 const MAX_STREAM_COUNT: u32 = 256;

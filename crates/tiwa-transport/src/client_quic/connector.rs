@@ -70,7 +70,7 @@ async fn connect(
         let config = config::build_client_config(tls::build_client_config(None, remote_key).into());
         let connecting = endpoint.connect_with(config, address, &address.ip().to_string());
         let connection = connecting.map_err(io::Error::other)?.await.map_err(io::Error::from)?;
-        let (reader, mut writer) = split_connection(connection);
+        let (reader, mut writer) = split_connection(connection, None);
         drop(writer.write_message(encode(&hello)).await?);
         Ok(Connection {
             carrier: Carrier::Quic(reader, writer),

@@ -16,10 +16,11 @@ use futures_util::{FutureExt, future::BoxFuture};
 use quinn::{Connection, ConnectionError, RecvStream};
 use tiwa_protocol::link::MessageOrder;
 
+use super::buffer_gauge::{BufferGauge, count_received_bytes};
 use crate::{TransportError, receiver::limit_time};
 
 /// With this many bytes of incomplete messages, only the oldest is read. Flow control bounds the rest.
-const MAX_PARTIAL_BYTES: usize = 128 << 10;
+pub(super) const MAX_PARTIAL_BYTES: usize = 128 << 10;
 
 pub struct MessageReader {
     connection: Connection,
@@ -27,6 +28,10 @@ pub struct MessageReader {
     next_index: u64,
     /// By index, those whose stream has been accepted.
     partial_messages: BTreeMap<u64, PartialMessage>,
+    /// Only a guard has one.
+    gauge: Option<BufferGauge>,
+    /// The connection's received bytes when the reader last waited for a stream.
+    caught_up_bytes: u64,
 }
 
 struct PartialMessage {
@@ -34,6 +39,8 @@ struct PartialMessage {
     /// The stream's first byte, once it has arrived.
     overtaken_count: Option<u8>,
     bytes: Vec<u8>,
+    /// The reader's `caught_up_bytes` when it accepted the stream.
+    start_bytes: u64,
 }
 
 pub struct MessageWriter {
@@ -43,12 +50,17 @@ pub struct MessageWriter {
 }
 
 /// Dropping both halves closes the connection.
-pub fn split_connection(connection: Connection) -> (MessageReader, MessageWriter) {
+pub fn split_connection(
+    connection: Connection,
+    gauge: Option<BufferGauge>,
+) -> (MessageReader, MessageWriter) {
     let reader = MessageReader {
         connection: connection.clone(),
         next_stream: accept_stream(&connection),
         next_index: 0,
         partial_messages: BTreeMap::new(),
+        gauge,
+        caught_up_bytes: 0,
     };
     (reader, MessageWriter { connection, unordered_count: 0 })
 }
@@ -73,11 +85,25 @@ impl MessageReader {
         silence_timeout: Option<Duration>,
     ) -> Result<Vec<u8>, TransportError> {
         loop {
-            let progress = poll_fn(|context| self.poll_progress(max_bytes, context));
+            let progress = poll_fn(|context| {
+                let progress = self.poll_progress(max_bytes, context);
+                self.update_gauge(progress.is_pending());
+                progress
+            });
             if let Some(message) = limit_time(silence_timeout, progress).await?? {
                 return Ok(message);
             }
         }
+    }
+
+    fn update_gauge(&mut self, is_waiting: bool) {
+        let Some(gauge) = &self.gauge else { return };
+        if is_waiting {
+            self.caught_up_bytes = count_received_bytes(&self.connection);
+        }
+        let oldest_start = self.partial_messages.values().next().map(|it| it.start_bytes);
+        let unread_start = (!is_waiting).then_some(self.caught_up_bytes);
+        gauge.set_backlog(&self.connection, oldest_start.or(unread_start));
     }
 
     /// Is ready with `None` if a message has grown, or a stream has opened.
@@ -98,11 +124,30 @@ impl MessageReader {
             }
         }
         let stream = ready!(self.next_stream.poll_unpin(context)).map_err(describe_error)?;
-        let message = PartialMessage { stream, overtaken_count: None, bytes: Vec::new() };
+        let message = PartialMessage {
+            stream,
+            overtaken_count: None,
+            bytes: Vec::new(),
+            start_bytes: self.caught_up_bytes,
+        };
         self.partial_messages.insert(self.next_index, message);
         (self.next_stream, self.next_index) =
             (accept_stream(&self.connection), self.next_index + 1);
         Poll::Ready(Ok(None))
+    }
+}
+
+/// QUIC keeps a closed connection's unread bytes for three probe timeouts, which the other side can
+/// prolong. Reading them frees them.
+impl Drop for MessageReader {
+    fn drop(&mut self) {
+        let Some(gauge) = &self.gauge else { return };
+        gauge.set_backlog(&self.connection, None);
+        let accepted = std::mem::take(&mut self.partial_messages).into_values().map(|it| it.stream);
+        let waiting = std::iter::from_fn(|| self.connection.accept_uni().now_or_never()?.ok());
+        for mut stream in accepted.chain(waiting) {
+            while let Some(Ok(Some(_))) = stream.read_chunk(usize::MAX, false).now_or_never() {}
+        }
     }
 }
 
