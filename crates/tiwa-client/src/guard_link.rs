@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use tiwa_crypto::encoding::{decode, encode};
 use tiwa_protocol::{directory::MAX_SYNC_RESPONSE_BYTES, overlay::AccessMessage};
-use tiwa_transport::{Connection, LinkOptions, LinkSender};
+use tiwa_transport::{Connection, LinkOptions};
 use tokio::{sync::mpsc, task::JoinSet};
+
+use crate::gated_sender::GatedSender;
 
 const MAX_QUEUED_MESSAGES: usize = 64;
 /// Applies, in addition to the link's delay, until the first directory update has arrived.
@@ -17,7 +19,7 @@ const MAX_LINK_DELAY: Duration = Duration::from_secs(10);
 
 /// Dropping it closes the connection.
 pub struct GuardLink {
-    pub sender: LinkSender,
+    pub sender: GatedSender,
     pub messages: mpsc::Receiver<Vec<u8>>,
     /// The time that connecting took, which exceeds a round trip.
     pub delay: Duration,
@@ -34,18 +36,22 @@ impl GuardLink {
             heartbeat_interval: None,
         });
         let (message_sender, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
-        let forward_messages = async move {
-            while let Ok(message) = link.receive_message().await
-                && message_sender.send(message).await.is_ok()
-            {
-                link.set_silence_timeout(IDLE_TIMEOUT);
-            }
-        };
-        let mut task = JoinSet::new();
+        let (sender, mut task) = (GatedSender::new(sender), JoinSet::new());
+        let gate = sender.clone();
         task.spawn(async move {
+            let forward_messages = async {
+                while let Ok(message) = link.receive_message().await {
+                    gate.record_received_message(&message);
+                    if message_sender.send(message).await.is_err() {
+                        break;
+                    }
+                    link.set_silence_timeout(IDLE_TIMEOUT);
+                }
+            };
             tokio::select! {
                 _ = writer.run() => {}
                 () = forward_messages => {}
+                never = gate.release_messages() => never,
             }
         });
         Self { sender, messages, delay, _task: task }

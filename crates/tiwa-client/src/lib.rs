@@ -11,6 +11,7 @@ mod download_queue;
 mod error;
 mod exposure;
 mod feed_scan;
+mod gated_sender;
 mod guard_finder;
 mod guard_link;
 mod guard_liveness;

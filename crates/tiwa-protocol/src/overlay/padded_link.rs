@@ -44,6 +44,13 @@ const MAX_MADE_UP_TICKS: u64 = 2;
 
 /// A tick has this many evenly spaced phases, at one of which a link sends.
 pub const TICK_PHASE_COUNT: u32 = 4;
+/// With fewer padded links a tick's work is short, and further wake-ups would gain little.
+const MAX_SINGLE_PHASE_LINKS: usize = 12;
+
+/// Returns the number of phases over which a peer spreads its `padded_link_count` links.
+pub fn count_tick_phases(padded_link_count: usize) -> u32 {
+    if padded_link_count > MAX_SINGLE_PHASE_LINKS { TICK_PHASE_COUNT } else { 1 }
+}
 
 /// Expires at its phase of each period since the clock's origin, so timers with the same phase
 /// share their wake-ups. A late poll does not shift the phase.
