@@ -14,8 +14,8 @@ use bytes::BytesMut;
 use tiwa_protocol::{
     link::{LinkId, LinkPurpose},
     overlay::{
-        AssignedLink, CircuitHandle, FailureReason, FrameCodec, FrameError, NeighborMonitor,
-        PACKET_BYTES, Relay, RelayOutput, ReservedCells, TICK_PHASE_COUNT,
+        AssignedLink, CELL_BYTES, CircuitHandle, FailureReason, FrameCodec, FrameError,
+        NeighborMonitor, PACKET_BYTES, Relay, RelayOutput, ReservedCells, count_tick_phases,
     },
     probe,
     register::IncomingRequest,
@@ -45,13 +45,13 @@ const NICE_INCREMENT: i32 = -5;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
 /// Above the time within which QUIC detects a loss.
 const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
-/// With fewer padded links a tick's work is short, and further wake-ups would gain little.
-const MAX_SINGLE_PHASE_LINKS: usize = 12;
+/// A relay starts a tick's work up to this much earlier, which saves a wake-up.
+const MIN_SLEEP_DURATION: Duration = Duration::from_millis(1);
 /// A guard sends no frames. It polls its entry links twice a tick, within these bounds.
 const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(25)];
 /// A read waits for a poll three times. The shorter interval applies for [`CLIENT_ACTIVITY_DURATION`]
 /// after a client's datagram, so that an idle guard stays idle.
-const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(4);
 const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_secs(2);
 
 /// The queues between the link loop and the threads that answer requests.
@@ -147,8 +147,11 @@ impl LinkLoop {
     async fn run_tick(&mut self) {
         let (clock, tick_at) = (self.context.clock, self.relay.get_next_tick_time());
         let start_at = self.lead.get_start_time(tick_at);
-        self.sleep_until(if self.is_leaf { self.lead.get_request_time(tick_at) } else { start_at })
-            .await;
+        if self.is_leaf {
+            self.sleep_until(self.lead.get_request_time(tick_at)).await;
+        } else if clock.now() + MIN_SLEEP_DURATION < start_at {
+            self.sleep_until(start_at).await;
+        }
         let started_at = clock.now();
         let has_backlog = self.process_input(self.lead.get_input_deadline(tick_at, started_at));
         self.dispatch_requests();
@@ -276,6 +279,8 @@ impl LinkLoop {
             }
             let buffer = &mut self.packet_buffer;
             if can_send {
+                // QUIC has dropped the previous frame's packets, so this reuses their memory.
+                buffer.reserve(bytes.len() / CELL_BYTES * PACKET_BYTES);
                 codec.encode_frame(&bytes, short_cell_count, send_time, |part| {
                     buffer.extend_from_slice(part)
                 });
@@ -367,12 +372,11 @@ impl LinkLoop {
     fn select_tick_phase(&self, purpose: LinkPurpose) -> u32 {
         let view = self.view.borrow();
         let link_count = view.links.iter().filter(|link| link.purpose.is_padded()).count();
-        let phase_count = if link_count > MAX_SINGLE_PHASE_LINKS { TICK_PHASE_COUNT } else { 1 };
         let count_links = |phase: &u32| {
             let states = self.padded_links.values();
             states.filter(|it| (it.purpose, it.tick_phase) == (purpose, *phase)).count()
         };
-        (0..phase_count).min_by_key(count_links).unwrap_or_default()
+        (0..count_tick_phases(link_count)).min_by_key(count_links).unwrap_or_default()
     }
 
     fn close_link(&mut self, link_id: LinkId, reason: CloseReason, now: MonotonicTime) {

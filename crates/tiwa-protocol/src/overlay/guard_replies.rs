@@ -19,6 +19,8 @@ pub(super) struct GuardReplies {
     complete: Vec<HeldReply>,
     /// The circuits that asked for an early reply, until their replies leave.
     early: BTreeMap<CircuitId, EarlyRequest>,
+    /// No event is due before this.
+    next_due_at: MonotonicTime,
 }
 
 /// A complete reply.
@@ -60,10 +62,12 @@ impl GuardReplies {
 
     pub fn add_reply(&mut self, reply: HeldReply) {
         self.complete.push(reply);
+        self.next_due_at = MonotonicTime::default();
     }
 
     pub fn add_early_request(&mut self, circuit_id: CircuitId, request: EarlyRequest) {
         self.early.insert(circuit_id, request);
+        self.next_due_at = MonotonicTime::default();
     }
 
     /// Returns the replies and the early replies that are due, in random order.
@@ -74,29 +78,37 @@ impl GuardReplies {
         now: MonotonicTime,
         rng: &mut impl CryptoRng,
     ) -> Vec<(CircuitId, AccessEvent)> {
+        if now < self.next_due_at {
+            return Vec::new();
+        }
         let due = self.complete.extract_if(.., |reply| {
-            let shape = CircuitShape {
-                request_cell_count: reply.request_cell_count,
-                reply_cell_count: reply.onion.count_cells(),
-                has_early_reply: self.early.contains_key(&reply.circuit_id),
+            let compute_due_time = || {
+                let shape = CircuitShape {
+                    request_cell_count: reply.request_cell_count,
+                    reply_cell_count: reply.onion.count_cells(),
+                    has_early_reply: self.early.contains_key(&reply.circuit_id),
+                };
+                let round_trip = now.duration_since(reply.opened_at);
+                reply.opened_at + schedule.schedule_reply(round_trip, shape, link_rate)
             };
-            let round_trip = now.duration_since(reply.opened_at);
-            let compute_due_time =
-                || reply.opened_at + schedule.schedule_reply(round_trip, shape, link_rate);
             *reply.due_at.get_or_insert_with(compute_due_time) <= now
         });
         let mut events =
             Vec::from_iter(due.map(|reply| (reply.circuit_id, AccessEvent::Reply(reply.onion))));
         events.iter().for_each(|(circuit_id, _)| _ = self.early.remove(circuit_id));
         self.early.retain(|&circuit_id, request| {
-            let shape = CircuitShape {
-                request_cell_count: request.request_cell_count,
-                reply_cell_count: usize::from(request.capacity).div_ceil(CELL_BYTES),
-                has_early_reply: true,
+            let compute_due_time = || {
+                let shape = CircuitShape {
+                    request_cell_count: request.request_cell_count,
+                    reply_cell_count: usize::from(request.capacity).div_ceil(CELL_BYTES),
+                    has_early_reply: true,
+                };
+                Some(request.opened_at + schedule.get_early_delay(shape, link_rate)?)
             };
+            request.due_at = request.due_at.or_else(compute_due_time);
             // Without samples there is no slot, and the reply leaves when it is complete.
-            let Some(delay) = schedule.get_early_delay(shape, link_rate) else { return false };
-            if *request.due_at.get_or_insert(request.opened_at + delay) <= now
+            let Some(due_at) = request.due_at else { return false };
+            if due_at <= now
                 && let Some(key) = request.key.take()
             {
                 let reply = self.complete.iter().find(|reply| reply.circuit_id == circuit_id);
@@ -105,6 +117,9 @@ impl GuardReplies {
             }
             now < request.opened_at + CIRCUIT_LIFETIME
         });
+        let early_times = self.early.values().filter(|it| it.key.is_some()).map(|it| it.due_at);
+        let due_times = self.complete.iter().map(|reply| reply.due_at).chain(early_times);
+        self.next_due_at = due_times.flatten().min().unwrap_or(now + CIRCUIT_LIFETIME);
         events.shuffle(rng);
         events
     }

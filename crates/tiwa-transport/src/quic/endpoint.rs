@@ -1,7 +1,7 @@
 //! All QUIC links of one socket.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -72,6 +72,8 @@ pub struct QuicEndpoint {
     /// What QUIC takes for time zero.
     origin: Instant,
     links: BTreeMap<LinkId, Box<QuicLink>>,
+    /// Each link's `due_at`. A relay has about 100 entry links, of which few have work at a tick.
+    due_links: BTreeSet<(Instant, LinkId)>,
     /// Indexed by connection handle.
     link_ids: Vec<LinkId>,
     next_link_id: LinkId,
@@ -102,6 +104,7 @@ impl QuicEndpoint {
             server_configs,
             origin: Instant::now(),
             links: BTreeMap::new(),
+            due_links: BTreeSet::new(),
             link_ids: Vec::new(),
             next_link_id: FIRST_LINK_ID,
             events: VecDeque::new(),
@@ -155,6 +158,7 @@ impl QuicEndpoint {
             && link.state == LinkState::Requested
         {
             link.open();
+            self.schedule_link(link_id);
         }
     }
 
@@ -162,6 +166,7 @@ impl QuicEndpoint {
     pub fn close_link(&mut self, link_id: LinkId, reason: CloseReason, now: MonotonicTime) {
         if let Some(link) = self.links.get_mut(&link_id) {
             link.close(reason, self.origin + now.0);
+            self.schedule_link(link_id);
         }
     }
 
@@ -250,6 +255,7 @@ impl QuicEndpoint {
         if let Some(link) = self.links.get_mut(&link_id).filter(|it| it.state == LinkState::Open) {
             let result = link.queue_message(message);
             close_on_error(result, link_id, link, self.origin + now.0, &mut self.events);
+            self.schedule_link(link_id);
         }
     }
 
@@ -295,10 +301,11 @@ impl QuicEndpoint {
 
     /// Handles the timeouts of all links but the open padded ones, and encrypts what they have queued.
     pub fn prepare_links(&mut self, now: MonotonicTime) {
-        let (instant, mut active_ids) = (self.origin + now.0, Vec::new());
-        for (&link_id, link) in &mut self.links {
+        let instant = self.origin + now.0;
+        let due_links = self.due_links.iter().take_while(|&&(due_at, _)| due_at <= instant);
+        for link_id in Vec::from_iter(due_links.map(|&(_, link_id)| link_id)) {
+            let Some(link) = self.links.get_mut(&link_id) else { continue };
             let result = match link.state {
-                LinkState::Open if link.is_padded => continue,
                 LinkState::Connecting(deadline) | LinkState::Accepting(deadline)
                     if now >= deadline =>
                 {
@@ -313,10 +320,21 @@ impl QuicEndpoint {
             }
             if link.is_dirty || link.has_unread_streams() {
                 link.is_dirty = self.outbox.collect_datagrams(&mut link.connection, false, instant);
-                active_ids.push(link_id);
+                self.poll_link(link_id, now);
             }
         }
-        active_ids.into_iter().for_each(|link_id| self.poll_link(link_id, now));
+    }
+
+    /// Must follow every change of a link.
+    fn schedule_link(&mut self, link_id: LinkId) {
+        let Some(link) = self.links.get_mut(&link_id) else { return };
+        let due_at = link.compute_due_time(self.origin);
+        if due_at != link.due_at {
+            if let Some(previous_time) = std::mem::replace(&mut link.due_at, due_at) {
+                self.due_links.remove(&(previous_time, link_id));
+            }
+            self.due_links.extend(due_at.map(|time| (time, link_id)));
+        }
     }
 
     fn insert_link(&mut self, link: QuicLink) -> LinkId {
@@ -325,6 +343,7 @@ impl QuicEndpoint {
         self.link_ids.resize(self.link_ids.len().max(link.handle.0 + 1), link_id);
         self.link_ids[link.handle.0] = link_id;
         self.links.insert(link_id, Box::new(link));
+        self.schedule_link(link_id);
         link_id
     }
 
@@ -375,7 +394,9 @@ impl QuicEndpoint {
         }
         if link.connection.is_drained() {
             self.links.remove(&link_id);
+            self.due_links.retain(|&(_, due_id)| due_id != link_id);
         }
+        self.schedule_link(link_id);
     }
 }
 

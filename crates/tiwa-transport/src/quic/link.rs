@@ -64,6 +64,8 @@ pub struct QuicLink {
     pub last_received_at: MonotonicTime,
     /// Whether the connection may have something to send, apart from a timer's effects.
     pub is_dirty: bool,
+    /// The result of [`Self::compute_due_time`] under which the endpoint has scheduled the link.
+    pub due_at: Option<Instant>,
     /// The totals at the last [`Self::take_packet_counts`].
     taken_counts: PacketCounts,
     /// The start of each message that is incomplete.
@@ -101,6 +103,7 @@ impl QuicLink {
             state,
             last_received_at: MonotonicTime::default(),
             is_dirty: true,
+            due_at: None,
             taken_counts: PacketCounts::default(),
             partial_messages: BTreeMap::new(),
             readable_streams: BTreeSet::new(),
@@ -121,6 +124,19 @@ impl QuicLink {
         self.connection.close(now, (reason as u32).into(), Bytes::new());
         (self.state, self.is_dirty) = (LinkState::Closed, true);
         self.unsent_messages.clear();
+    }
+
+    /// Returns when the link next has work without a packet or a frame. `origin` is time zero.
+    pub fn compute_due_time(&mut self, origin: Instant) -> Option<Instant> {
+        let deadline = match self.state {
+            LinkState::Open if self.is_padded => return None,
+            LinkState::Connecting(time) | LinkState::Accepting(time) => Some(origin + time.0),
+            _ => None,
+        };
+        if self.is_dirty || !self.unsent_messages.is_empty() || self.has_unread_streams() {
+            return Some(origin);
+        }
+        self.connection.poll_timeout().into_iter().chain(deadline).min()
     }
 
     pub fn take_packet_counts(&mut self) -> PacketCounts {
