@@ -72,7 +72,7 @@ impl Recording {
             let [invoked_us, end_us] =
                 [entry.start_us, entry.end_us].map(|time| time as i64 - self.history_origin_us);
             let user = entry.client_id as usize;
-            // A user that has left its first guard has no labelled connection, and is omitted.
+            // A user that has left its first guard, or uses TCP, has no labelled flow, and is omitted.
             if let Some(kind) = get_kind(&entry.action)
                 && (0..duration_us).contains(&invoked_us)
                 && let Some(connection) = user_connections.get(&user)
@@ -151,8 +151,10 @@ fn measure_burst(connection: &TappedConnection, period: Range<i64>) -> Option<(i
         &transmissions[first..end]
     });
     let get_bytes = |transmission: &Transmission| u64::from(transmission.byte_count);
-    let first_circuit = sent.iter().find(|sent| get_bytes(sent) >= MIN_REQUEST_BYTES as u64)?;
-    Some((first_circuit.get_arrival_us(), sent.iter().chain(received).map(get_bytes).sum()))
+    // A lost datagram arrives after later ones.
+    let circuits = sent.iter().filter(|sent| get_bytes(sent) >= MIN_REQUEST_BYTES as u64);
+    let start_us = circuits.map(Transmission::get_arrival_us).min()?;
+    Some((start_us, sent.iter().chain(received).map(get_bytes).sum()))
 }
 
 /// Gives each circuit to the last operation on its record that started before it.

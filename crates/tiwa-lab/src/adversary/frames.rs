@@ -5,11 +5,14 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tiwa_protocol::{directory::LinkRate, overlay::CELL_BYTES};
+use tiwa_protocol::{
+    directory::LinkRate,
+    overlay::{CELL_BYTES, count_tick_phases},
+};
 
 use super::trace::{Links, Network, Trace};
 use crate::{
-    emulator::{MAX_DATAGRAM_BYTES, RETRANSMISSION_ROUND_TRIPS, TappedConnection, Transmission},
+    emulator::{RETRANSMISSION_ROUND_TRIPS, TappedConnection, Transmission},
     workload::{MachineClass, NetworkConditions},
 };
 
@@ -31,7 +34,8 @@ const MEAN_DISTANCE: f64 = 0.5214;
 /// only its own frame.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FrameModel {
-    pub link_rate: LinkRate,
+    /// From a leaf, towards a leaf and between relays.
+    pub link_rates: [LinkRate; 3],
     pub conditions: NetworkConditions,
     /// By peer. Only `stall_percent` and `extra_round_trip_ms` apply.
     pub machines: Vec<MachineClass>,
@@ -40,8 +44,12 @@ pub struct FrameModel {
     pub seed: u64,
 }
 
-/// The padded links of each peer.
-pub struct PaddedLinks(pub Vec<Vec<LinkFrames>>);
+/// The padded links of a network.
+pub struct PaddedLinks {
+    pub by_peer: Vec<Vec<LinkFrames>>,
+    /// The frames of all links of each peer. At any of them it can send a reply to a guard.
+    ticks: Vec<Frames>,
+}
 
 pub struct LinkFrames {
     pub neighbor: usize,
@@ -57,11 +65,12 @@ pub enum Frames {
 }
 
 /// Computes each frame from a hash, because 4,000 peers send too many to store.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ModelledFrames {
     seed: u64,
     /// Common to a sender's links.
     stall_seed: u64,
+    stall_offset_us: i64,
     /// The probability that the sender is suspended in a slice, times 2^32.
     stall_threshold: i64,
     phase_us: i64,
@@ -73,13 +82,29 @@ pub struct ModelledFrames {
     loss_threshold: i64,
 }
 
+impl FrameModel {
+    pub fn get_link_rate(&self, network: &Network, [sender, receiver]: [usize; 2]) -> LinkRate {
+        let [from_leaf, towards_leaf, core] = self.link_rates;
+        match [sender, receiver].map(|peer| network.is_relay(peer)) {
+            [false, _] => from_leaf,
+            [true, false] => towards_leaf,
+            [true, true] => core,
+        }
+    }
+}
+
 impl PaddedLinks {
+    fn new(peer_count: usize) -> Self {
+        Self { by_peer: (0..peer_count).map(|_| Vec::new()).collect(), ticks: Vec::new() }
+    }
+
     pub fn from_trace(trace: &Trace) -> Self {
         let connections = match &trace.links {
             Links::Recorded(connections) => connections,
             Links::Modelled(model) => return Self::from_model(model, &trace.network),
         };
-        let mut links = Self((0..trace.count_peers()).map(|_| Vec::new()).collect());
+        let mut links = Self::new(trace.count_peers());
+        let mut peer_transmissions = vec![Vec::new(); trace.count_peers()];
         for TappedConnection { peers, transmissions, .. } in connections {
             if let [Some(first), Some(second)] = *peers
                 && !trace.network.guards.contains(&first)
@@ -87,26 +112,41 @@ impl PaddedLinks {
             {
                 let frames = transmissions.each_ref().map(|sent| Frames::from_recording(sent));
                 links.add_link([first, second], frames);
+                for (peer, sent) in [first, second].into_iter().zip(transmissions) {
+                    peer_transmissions[peer].extend(sent);
+                }
             }
         }
+        links.ticks = peer_transmissions.iter().map(|sent| Frames::from_recording(sent)).collect();
         links
     }
 
     pub fn from_model(model: &FrameModel, network: &Network) -> Self {
         let NetworkConditions { round_trip_ms, jitter_ms, loss_percent } = model.conditions;
         let mut rng = ChaCha8Rng::seed_from_u64(model.seed);
-        let tick_us = 1000 * i64::from(model.link_rate.tick_ms);
-        let frame_bytes = usize::from(model.link_rate.cells_per_frame) * CELL_BYTES;
-        let datagram_count = frame_bytes.div_ceil(MAX_DATAGRAM_BYTES) as i32;
-        let loss_probability = 1.0 - (1.0 - loss_percent / 100.0).powi(datagram_count);
+        let [leaf_tick_us, _, core_tick_us] = model.link_rates.map(get_tick_us);
+        let count_phases =
+            |peer: usize| i64::from(count_tick_phases(network.neighbors[peer].len()));
         let retransmission_ms = RETRANSMISSION_ROUND_TRIPS * (round_trip_ms + jitter_ms / 2.0);
         let phases: Vec<_> =
-            network.neighbors.iter().map(|_| rng.random_range(0..tick_us)).collect();
+            network.neighbors.iter().map(|_| rng.random_range(0..leaf_tick_us)).collect();
         let points: Vec<[f64; 2]> = phases.iter().map(|_| rng.random()).collect();
         let stall_seeds: Vec<u64> = phases.iter().map(|_| rng.random()).collect();
         let get_machine = |peer: usize| model.machines.get(peer).copied().unwrap_or_default();
         let to_threshold = |probability: f64| (probability * f64::from(u32::MAX)) as i64;
-        let mut links = Self(phases.iter().map(|_| Vec::new()).collect());
+        let describe_ticks = |peer: usize| ModelledFrames {
+            stall_seed: stall_seeds[peer],
+            stall_offset_us: (stall_seeds[peer] % STALL_SLICE_US as u64) as i64,
+            stall_threshold: to_threshold(get_machine(peer).stall_percent / 100.0),
+            phase_us: phases[peer],
+            tick_us: match network.is_relay(peer) {
+                true => core_tick_us / count_phases(peer),
+                false => leaf_tick_us,
+            },
+            ..ModelledFrames::default()
+        };
+        let mut links = Self::new(phases.len());
+        links.ticks = (0..phases.len()).map(describe_ticks).map(Frames::Modelled).collect();
         for (peer, neighbors) in network.neighbors.iter().enumerate() {
             for &neighbor in neighbors.iter().filter(|&&neighbor| neighbor > peer) {
                 let [[x1, y1], [x2, y2]] = [points[peer], points[neighbor]];
@@ -117,16 +157,22 @@ impl PaddedLinks {
                 let round_trip_ms = scale * round_trip_ms
                     + get_machine(peer).extra_round_trip_ms
                     + get_machine(neighbor).extra_round_trip_ms;
-                let frames = [peer, neighbor].map(|sender| ModelledFrames {
-                    seed: rng.random(),
-                    stall_seed: stall_seeds[sender],
-                    stall_threshold: to_threshold(get_machine(sender).stall_percent / 100.0),
-                    phase_us: phases[sender],
-                    tick_us,
-                    delay_us: (500.0 * round_trip_ms) as i64,
-                    jitter_us: (500.0 * jitter_ms) as i64,
-                    retransmission_us: (1000.0 * retransmission_ms) as i64,
-                    loss_threshold: to_threshold(loss_probability),
+                let frames = [[peer, neighbor], [neighbor, peer]].map(|ends @ [sender, _]| {
+                    let link_rate = model.get_link_rate(network, ends);
+                    let (tick_us, phase_count) = (get_tick_us(link_rate), count_phases(sender));
+                    let phase_index = links.by_peer[sender].len() as i64 % phase_count;
+                    let delivery_probability =
+                        (1.0 - loss_percent / 100.0).powi(link_rate.cells_per_frame.into());
+                    ModelledFrames {
+                        seed: rng.random(),
+                        phase_us: phases[sender] + tick_us * phase_index / phase_count,
+                        tick_us,
+                        delay_us: (500.0 * round_trip_ms) as i64,
+                        jitter_us: (500.0 * jitter_ms) as i64,
+                        retransmission_us: (1000.0 * retransmission_ms) as i64,
+                        loss_threshold: to_threshold(1.0 - delivery_probability),
+                        ..describe_ticks(sender)
+                    }
                 });
                 links.add_link([peer, neighbor], frames.map(Frames::Modelled));
             }
@@ -137,13 +183,17 @@ impl PaddedLinks {
     fn add_link(&mut self, peers: [usize; 2], frames: [Frames; 2]) {
         for side in 0..2 {
             let (outbound, inbound) = (frames[side].clone(), frames[1 - side].clone());
-            self.0[peers[side]].push(LinkFrames { neighbor: peers[1 - side], outbound, inbound });
+            self.by_peer[peers[side]].push(LinkFrames {
+                neighbor: peers[1 - side],
+                outbound,
+                inbound,
+            });
         }
     }
 
     /// Sets how long before a tick a recorded frame must arrive for its cells to leave at that tick.
     pub fn set_processing_time(&mut self, time_us: i64) {
-        for link in self.0.iter_mut().flatten() {
+        for link in self.by_peer.iter_mut().flatten() {
             for frames in [&mut link.outbound, &mut link.inbound] {
                 if let Frames::Recorded { processing_us, .. } = frames {
                     *processing_us = time_us;
@@ -154,14 +204,18 @@ impl PaddedLinks {
 
     /// Returns the first tick of `peer` at or after `time_us`.
     pub fn find_next_tick(&self, peer: usize, time_us: i64) -> Option<i64> {
-        self.0[peer].iter().find_map(|link| Some(link.outbound.find_next_frame(time_us)?.0))
+        Some(self.ticks[peer].find_next_frame(time_us)?.0)
     }
+}
+
+fn get_tick_us(link_rate: LinkRate) -> i64 {
+    1000 * i64::from(link_rate.tick_ms)
 }
 
 /// Returns how much later than its first cell a message's last cell leaves on an idle link.
 pub fn compute_last_cell_delay_us(link_rate: LinkRate, cell_count: usize) -> i64 {
     let frame_count = cell_count.saturating_sub(1) / usize::from(link_rate.cells_per_frame);
-    1000 * i64::from(link_rate.tick_ms) * frame_count as i64
+    get_tick_us(link_rate) * frame_count as i64
 }
 
 fn iter_frames(transmissions: &[Transmission]) -> impl Iterator<Item = Transmission> {
@@ -234,7 +288,7 @@ impl ModelledFrames {
     fn find_next_tick(&self, time_us: i64) -> i64 {
         let mut tick_us = time_us + (self.phase_us - time_us).rem_euclid(self.tick_us);
         while self.stall_threshold > 0
-            && hash_value((tick_us + self.phase_us) / STALL_SLICE_US, self.stall_seed)
+            && hash_value((tick_us + self.stall_offset_us) / STALL_SLICE_US, self.stall_seed)
                 < self.stall_threshold
         {
             tick_us += self.tick_us;

@@ -38,6 +38,9 @@ const MAX_DURATION_S: f64 = 1e6;
 /// The share of cells that are not dummies at peak load, on core links and on leaf links.
 const CORE_UTILIZATION: f64 = 0.45;
 const LEAF_UTILIZATION: f64 = 0.3;
+/// Of the operations on a record of one stripe. The others have the slots of a write's pieces, and of a
+/// read that does not know the size.
+const EARLY_REPLY_SHARE: f64 = 0.75;
 /// Only a sample of the cover circuits is simulated, for the analyses to learn from.
 const COVER_CIRCUITS_PER_PEER: usize = 100;
 /// The members of an unobserved operation get its first requests within this time.
@@ -72,8 +75,9 @@ pub fn simulate_trace(
     let (machines, _) =
         assign_machines(&workload, peer_count, count_designated_peers(&workload, peer_count));
     let classes = machines.iter().map(|machine| machine.class_index);
+    let topology = Topology::new(&directory);
     let model = FrameModel {
-        link_rate,
+        link_rates: topology.shape().compute_rates(link_rate),
         conditions: workload.network,
         machines: classes
             .map(|index| index.map(|index| workload.peer_classes[index]).unwrap_or_default())
@@ -109,7 +113,7 @@ pub fn simulate_trace(
         }
     }
     let links = PaddedLinks::from_model(&model, &trace.network);
-    let simulator = Simulator { trace: &trace, model, topology: Topology::new(&directory), links };
+    let simulator = Simulator { trace: &trace, model, topology, links };
     let fork_rng = |index: usize| {
         let mut rng = rng.clone();
         rng.set_stream(1 + index as u64);
@@ -137,7 +141,7 @@ pub fn simulate_trace(
         simulator.simulate_cover_circuit(&mut fork_rng(observed_count + index))
     });
     let mut cover_circuits: Vec<_> = cover_circuits.into_iter().flatten().collect();
-    simulator.schedule_replies(&mut cover_circuits, &mut operations);
+    simulator.schedule_replies(&mut cover_circuits, &mut operations, &mut rng);
     (trace.operations, trace.cover_circuits) = (operations, cover_circuits);
     add_accesses(&mut trace);
     Ok(trace)
@@ -232,8 +236,8 @@ impl Simulator<'_> {
         let mut links = Vec::new();
         for pair in path.windows(2) {
             let peer = pair[1].0 as usize;
-            let link =
-                self.links.0[pair[0].0 as usize].iter().find(|link| link.neighbor == peer)?;
+            let mut peer_links = self.links.by_peer[pair[0].0 as usize].iter();
+            let link = peer_links.find(|link| link.neighbor == peer)?;
             let [forward, backward] = self.describe_queues(peer);
             time_us = send_message(&link.outbound, forward, time_us, 1, rng)?;
             hops.push(Hop { peer, opened_us: time_us, answered_us: time_us });
@@ -255,7 +259,12 @@ impl Simulator<'_> {
     }
 
     /// Each entry relay has its own schedule, which has seen all of its cover circuits before.
-    fn schedule_replies(&self, cover_circuits: &mut [Circuit], operations: &mut [Operation]) {
+    fn schedule_replies(
+        &self,
+        cover_circuits: &mut [Circuit],
+        operations: &mut [Operation],
+        rng: &mut ChaCha8Rng,
+    ) {
         let mut schedules = vec![ReplySchedule::default(); self.trace.count_peers()];
         let mut schedule_reply = |circuit: &mut Circuit, has_early_reply| {
             let Hop { peer, opened_us, answered_us } = circuit.hops[0];
@@ -265,7 +274,7 @@ impl Simulator<'_> {
             let round_trip = Duration::from_micros((find_tick(answered_us) - opened_us) as u64);
             let &mut Circuit { request_cell_count, reply_cell_count, .. } = circuit;
             let shape = CircuitShape { request_cell_count, reply_cell_count, has_early_reply };
-            let (schedule, link_rate) = (&mut schedules[peer], self.model.link_rate);
+            let (schedule, link_rate) = (&mut schedules[peer], self.trace.epochs[0].link_rate);
             let to_time_us = |delay: Duration| find_tick(opened_us + delay.as_micros() as i64);
             let early_delay = schedule.get_early_delay(shape, link_rate);
             circuit.early_us = early_delay.filter(|_| has_early_reply).map(to_time_us);
@@ -277,15 +286,15 @@ impl Simulator<'_> {
             }
         }
         for operation in operations {
-            let has_one_stripe = operation.circuits.len() == SHARE_COUNT;
-            operation.circuits.iter_mut().for_each(|it| schedule_reply(it, has_one_stripe));
+            let has_early_replies =
+                operation.circuits.len() == SHARE_COUNT && rng.random_bool(EARLY_REPLY_SHARE);
+            operation.circuits.iter_mut().for_each(|it| schedule_reply(it, has_early_replies));
         }
     }
 
     /// Returns the rate and the utilization of a link to `peer`, and those of the way back.
     fn describe_queues(&self, peer: usize) -> [(LinkRate, f64); 2] {
-        let [from_leaf, towards_leaf, core] =
-            self.topology.shape().compute_rates(self.model.link_rate);
+        let [from_leaf, towards_leaf, core] = self.model.link_rates;
         match self.trace.network.is_relay(peer) {
             true => [(core, CORE_UTILIZATION); 2],
             false => [(towards_leaf, LEAF_UTILIZATION), (from_leaf, LEAF_UTILIZATION)],

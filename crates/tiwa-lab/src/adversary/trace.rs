@@ -20,7 +20,7 @@ use super::frames::FrameModel;
 use crate::{emulator::TappedConnection, schedule::OperationKind};
 
 /// Starts a trace file, and names its format version.
-const FILE_HEADER: [u8; 12] = *b"tiwa-trace-4";
+const FILE_HEADER: [u8; 12] = *b"tiwa-trace-5";
 
 pub type Committee = [u16; SHARE_COUNT];
 

@@ -13,6 +13,7 @@ use super::{
     Network,
     datagram_queue::{Batch, DatagramQueue},
     proxy::Host,
+    tap::Recorder,
     udp_proxy::BatchSocket,
 };
 
@@ -32,11 +33,12 @@ struct Flow {
     client_address: SocketAddr,
     requests: DatagramQueue,
     replies: DatagramQueue,
+    /// Of the requests and of the replies, under a tap.
+    recorders: [Option<Recorder>; 2],
     expires_at: Duration,
 }
 
 impl ClientFlows {
-    /// Under a tap, clients use TCP, whose writes show an observer each message exactly.
     pub fn queue_request(
         &mut self,
         (network, guard): (&Network, &Host),
@@ -44,9 +46,6 @@ impl ClientFlows {
         batch: Batch,
         now: Duration,
     ) {
-        if network.tap.get().is_some() {
-            return;
-        }
         if self.socket.is_none() {
             let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0));
             self.socket = socket.and_then(BatchSocket::new).ok();
@@ -58,10 +57,13 @@ impl ClientFlows {
         let flow = self.flows.entry(*ip).or_insert_with(|| {
             let [requests, replies] =
                 [(); 2].map(|()| DatagramQueue::new(network.conditions, rand::random()));
-            Flow { client_address, requests, replies, expires_at: now }
+            let mut recorders = network.create_recorders(&network.clients, guard, true);
+            let recorders = [(); 2].map(|()| recorders.next());
+            Flow { client_address, requests, replies, recorders, expires_at: now }
         });
         flow.expires_at = now + FLOW_TIMEOUT;
-        network.route_batch([&network.clients, guard], &mut flow.requests, batch, now);
+        let direction = (&mut flow.requests, &flow.recorders[0]);
+        network.route_batch([&network.clients, guard], direction, batch, now);
     }
 
     /// Queues what the guard at `listen_address` has sent, and returns whether more may wait.
@@ -76,7 +78,8 @@ impl ClientFlows {
         socket.receive_batches(buffer, |metadata, batch| {
             let ip = metadata.dst_ip.filter(|_| metadata.addr == listen_address);
             if let Some(flow) = ip.and_then(|ip| self.flows.get_mut(&ip)) {
-                network.route_batch([guard, &network.clients], &mut flow.replies, batch, now);
+                let direction = (&mut flow.replies, &flow.recorders[1]);
+                network.route_batch([guard, &network.clients], direction, batch, now);
             }
         })
     }

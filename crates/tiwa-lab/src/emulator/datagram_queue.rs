@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use crate::workload::NetworkConditions;
 
 /// UDP payload of a 1,500-byte packet.
-pub const MAX_DATAGRAM_BYTES: usize = 1472;
+const MAX_DATAGRAM_BYTES: usize = 1472;
 /// A rate-limited flow drops the datagrams that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 

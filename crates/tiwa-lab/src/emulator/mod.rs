@@ -24,7 +24,7 @@ use std::{
 
 pub use access_link::AccessLimits;
 use anyhow::{Context, Result, ensure};
-pub(crate) use datagram_queue::{MAX_DATAGRAM_BYTES, RETRANSMISSION_ROUND_TRIPS};
+pub(crate) use datagram_queue::RETRANSMISSION_ROUND_TRIPS;
 pub use delay_queue::{DelayQueue, MAX_QUEUED_BYTES, SEGMENT_BYTES};
 use proxy::{Direction, Host, proxy_connection};
 pub use tap::{Tap, TappedConnection, Transmission};
@@ -215,9 +215,10 @@ impl Network {
         &self,
         source: &Host,
         target: &Host,
+        is_udp: bool,
     ) -> impl Iterator<Item = tap::Recorder> + use<> {
         let peers = [source.peer_index, target.peer_index];
-        self.tap.get().map(|tap| tap.add_connection(peers)).into_iter().flatten()
+        self.tap.get().map(|tap| tap.add_connection(peers, is_udp)).into_iter().flatten()
     }
 
     async fn accept_connections(
@@ -237,10 +238,7 @@ impl Network {
             let source_peer = self.lock_peers().get(&source_address.ip()).cloned();
             let (network, target) = (self.clone(), target.clone());
             connections.spawn(async move {
-                if source_peer.is_none()
-                    && network.tap.get().is_none()
-                    && network.is_delay_suspended.load(Ordering::Relaxed)
-                {
+                if source_peer.is_none() && network.is_delay_suspended.load(Ordering::Relaxed) {
                     let round_trip =
                         Duration::from_secs_f64(network.conditions.round_trip_ms / 1000.0);
                     sleep(SUSPENDED_HANDSHAKE_DELAY + 2 * round_trip).await;
@@ -251,7 +249,7 @@ impl Network {
                     None => network.allocate_client_ip(),
                 };
                 let source = source_peer.as_deref().unwrap_or(&network.clients);
-                let mut recorders = network.create_recorders(source, &target);
+                let mut recorders = network.create_recorders(source, &target, false);
                 let [forward, backward] =
                     [(source, &*target), (&*target, source)].map(|(sender, receiver)| {
                         let queue = DelayQueue::new(network.conditions, bits_per_s, rand::random());

@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::{sync::oneshot, time::Instant};
 
 /// The bytes of one write. Times count from the start of the recording.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct TappedConnection {
 pub struct Tap {
     period: OnceLock<Range<Instant>>,
     connections: Mutex<Vec<Arc<Mutex<TappedConnection>>>>,
+    /// The user of the next client's flow. That flow drops the sender.
+    next_label: Mutex<Option<(usize, oneshot::Sender<()>)>>,
 }
 
 /// Records one direction of a connection.
@@ -58,13 +60,11 @@ impl Tap {
         let _ = self.period.set(period);
     }
 
-    /// Attributes the newest client connection to `user`.
-    pub fn label_newest_client(&self, user: usize) {
-        let connections = lock(&self.connections);
-        let mut connections = connections.iter().map(|connection| lock(connection));
-        if let Some(mut connection) = connections.rfind(|tapped| tapped.peers[0].is_none()) {
-            connection.user = Some(user);
-        }
+    /// Completes once a client has started a UDP flow, which it attributes to `user`.
+    pub fn label_next_client(&self, user: usize) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        *lock(&self.next_label) = Some((user, sender));
+        async move { _ = receiver.await }
     }
 
     /// Removes and returns the recordings.
@@ -75,8 +75,15 @@ impl Tap {
             .collect()
     }
 
-    pub(super) fn add_connection(self: &Arc<Self>, peers: [Option<usize>; 2]) -> [Recorder; 2] {
-        let connection = Arc::new(Mutex::new(TappedConnection { peers, ..Default::default() }));
+    pub(super) fn add_connection(
+        self: &Arc<Self>,
+        peers: [Option<usize>; 2],
+        is_udp: bool,
+    ) -> [Recorder; 2] {
+        let label = lock(&self.next_label).take_if(|_| is_udp && peers[0].is_none());
+        let user = label.map(|(user, _)| user);
+        let connection =
+            Arc::new(Mutex::new(TappedConnection { peers, user, ..Default::default() }));
         lock(&self.connections).push(connection.clone());
         [0, 1].map(|sender_side| Recorder {
             tap: self.clone(),

@@ -161,11 +161,7 @@ impl Target {
                 entry.insert(Flow { sender, queue, recorder })
             }
         };
-        let byte_count = batch.bytes.len();
-        let completion_time = network.route_batch([sender, &self.host], queue, batch, now);
-        if let (Some(recorder), Some(completion_time)) = (recorder, completion_time) {
-            recorder.record_datagrams(byte_count, completion_time.saturating_sub(now));
-        }
+        network.route_batch([sender, &self.host], (queue, recorder), batch, now);
     }
 
     fn deliver_batches(&mut self, now: Duration) {
@@ -185,34 +181,38 @@ impl Host {
 }
 
 impl Network {
-    /// Queues `batch`, and returns when the receiver can have all of it, unless it is dropped whole.
+    /// Queues and records `batch`, unless it is dropped whole.
     pub(super) fn route_batch(
         &self,
         [sender, receiver]: [&Host; 2],
-        queue: &mut DatagramQueue,
+        (queue, recorder): (&mut DatagramQueue, &Option<Recorder>),
         batch: Batch,
         now: Duration,
-    ) -> Option<Duration> {
-        sender.sent_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
-        receiver.received_bytes.fetch_add(batch.bytes.len() as u64, Ordering::Relaxed);
+    ) {
+        let byte_count = batch.bytes.len();
+        sender.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        receiver.received_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         if sender.is_partitioned_from(receiver) {
-            return None;
+            return;
         }
         let is_client_link = sender.peer_index.is_none() || receiver.peer_index.is_none();
         let slow_bits_per_s =
             Some(sender.slow_bits_per_s.load(Ordering::Relaxed)).filter(|&it| it > 0);
         let bits_per_s = slow_bits_per_s.or(is_client_link.then_some(CLIENT_BITS_PER_S));
         let (route, start) = (sender.get_route(receiver), Instant::now());
-        let send_time = route.queue_datagrams(batch.bytes.len(), start)?;
+        let Some(send_time) = route.queue_datagrams(byte_count, start) else { return };
         queue.set_conditions(route.add_conditions(self.conditions));
-        Some(queue.push_batch(batch, bits_per_s, now + (send_time - start)))
+        let completion_time = queue.push_batch(batch, bits_per_s, now + (send_time - start));
+        if let Some(recorder) = recorder {
+            recorder.record_datagrams(byte_count, completion_time.saturating_sub(now));
+        }
     }
 
     /// Both directions between two peers are one connection of the tap, which the first sender opens.
     fn create_datagram_recorder(&self, sender: &Host, receiver: &Host) -> Option<Recorder> {
         let mut unused = self.reverse_recorders.lock().expect("no holder of the lock panics");
         unused.remove(&[sender.peer_index, receiver.peer_index]).or_else(|| {
-            let mut recorders = self.create_recorders(sender, receiver);
+            let mut recorders = self.create_recorders(sender, receiver, true);
             let recorder = recorders.next()?;
             unused.insert([receiver.peer_index, sender.peer_index], recorders.next()?);
             Some(recorder)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tiwa_client::{Client, Secret};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{setup::connect_users, testbed::Testbed, users::Users};
@@ -23,6 +23,8 @@ use crate::{
 const MAX_DURATION_S: f64 = 3600.0;
 /// Links are recorded this much longer than the timed part, for its last replies.
 const TAIL_DURATION: Duration = Duration::from_secs(5);
+const FIRST_DATAGRAM_TIMEOUT: Duration = Duration::from_secs(60);
+const CONNECTION_INTERVAL: Duration = Duration::from_millis(5);
 const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Capture {
@@ -58,13 +60,18 @@ impl Capture {
         })
     }
 
-    /// Connects one user at a time, which tells the tap whose connection each one is.
+    /// Starts one user's connection at a time, which tells the tap whose flow each one is.
     pub async fn connect_users(&self, users: &Arc<Users>) -> Result<()> {
-        for user_index in 0..users.count_users() {
-            connect_users(users, user_index..user_index + 1).await?;
-            self.tap.label_newest_client(user_index);
-            self.client_log.observe_client(users.get_client(user_index));
+        let mut connections = JoinSet::new();
+        for index in 0..users.count_users() {
+            let (label, users) = (self.tap.label_next_client(index), users.clone());
+            connections.spawn(async move { connect_users(&users, index..index + 1).await });
+            timeout(FIRST_DATAGRAM_TIMEOUT, label).await.context("a user sent no datagram")?;
+            sleep(CONNECTION_INTERVAL).await;
         }
+        connections.join_all().await.into_iter().collect::<Result<()>>()?;
+        (0..users.count_users())
+            .for_each(|it| self.client_log.observe_client(users.get_client(it)));
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod guard;
 mod handoff;
 mod learning;
 mod next_hop;
+mod next_step;
 mod origin;
 mod round_trip;
 mod volume;

@@ -3,20 +3,18 @@
 //! The observer knows when every frame left and arrived. For a request that reaches an entry relay,
 //! that gives the tick at which the reply would return on each path. The observed tick is then more
 //! likely for some members than for others, and so is the reply's phase, its time before that tick.
-//! It is also told whether a read had a quorum of early replies, which the client's next step can show.
+//! It also sees the client's next step, as if one directly followed every operation with early replies.
 
 use std::collections::HashMap;
-
-use tiwa_crypto::vss::SHARE_COUNT;
-use tiwa_protocol::placement::QUORUM;
 
 use super::{
     Analysis, Target,
     learning::{Folds, MemberEvidence, RatioTable, iter_scored_circuits, score_committees},
+    next_step::NextStep,
 };
 use crate::adversary::{
     frames::{LinkFrames, MIN_PROCESSING_US, PaddedLinks, compute_last_cell_delay_us},
-    trace::{Circuit, Hop, Network, Operation, Trace},
+    trace::{Circuit, Hop, Network, Trace},
 };
 
 const BIN_US: i64 = 10_000;
@@ -32,7 +30,7 @@ const PHASE_BIN_US: i64 = 1000;
 const PHASE_BIN_COUNT: usize = 32;
 /// The class of phases in a table whose other classes are circuits' lengths.
 const PHASE_CLASS: usize = usize::MAX;
-/// That of early quorums.
+/// That of next steps.
 const EARLY_CLASS: usize = usize::MAX - 1;
 /// The bin of an entry relay's median round trip, and that of an early reply.
 const REFERENCE_BIN: i64 = 60;
@@ -70,7 +68,7 @@ struct PathSearch<'a> {
     ratios: Vec<f32>,
     /// The same of the observed phase, for each result of [`RoundTrip::compute_arrival_bin`].
     phase_ratios: Vec<f32>,
-    /// The same of the operation's early quorum, for each predicted time from the early reply.
+    /// The same of the operation's next step, for each predicted time from the early reply.
     early_ratios: Vec<f32>,
     path: Vec<&'a LinkFrames>,
     /// The number of paths to each peer, and the sum of their ratios.
@@ -85,25 +83,18 @@ pub fn build_analysis(trace: &Trace, is_control: bool) -> Analysis<'_> {
     let folds = Folds::train(trace, |operations| {
         let mut table = RatioTable::default();
         for operation in operations {
+            let step = NextStep::from_operation(operation);
             for circuit in iter_scored_circuits(operation) {
-                observer.add_sample(&mut table, circuit, has_early_quorum(operation));
+                observer.add_sample(&mut table, circuit, step);
             }
         }
         trace.cover_circuits.iter().for_each(|it| _ = observer.add_sample(&mut table, it, None));
         table
     });
     Analysis::new(Target::Shard, move |operation| {
-        let (table, has_quorum) = (folds.get_model(operation), has_early_quorum(operation));
-        Some(score_committees(trace, operation, &|it| observer.test_paths(table, it, has_quorum)))
+        let (table, step) = (folds.get_model(operation), NextStep::from_operation(operation));
+        Some(score_committees(trace, operation, &|it| observer.test_paths(table, it, step)))
     })
-}
-
-/// Returns `None` unless the operation is one batch with early replies.
-fn has_early_quorum(operation: &Operation) -> Option<bool> {
-    let circuits = operation.circuits.iter();
-    let outcomes = circuits.map(|circuit| Some(circuit.hops[0].answered_us <= circuit.early_us?));
-    let outcomes = outcomes.collect::<Option<Vec<_>>>().filter(|it| it.len() == SHARE_COUNT)?;
-    Some(outcomes.into_iter().filter(|&is_complete| is_complete).count() >= QUORUM)
 }
 
 fn get_class(circuit: &Circuit) -> usize {
@@ -211,7 +202,7 @@ impl Observer<'_> {
         &self,
         table: &mut RatioTable,
         circuit: &Circuit,
-        has_early_quorum: Option<bool>,
+        next_step: Option<NextStep>,
     ) -> Option<()> {
         let round_trip = self.measure_round_trip(circuit)?;
         let RoundTrip { entry_relay, start_us, early_start_us, bin, phase_bin, .. } = round_trip;
@@ -225,8 +216,12 @@ impl Observer<'_> {
         let reply_us = predict_reply_time(&path, delivered_us + reply_delay_us)?;
         let tick_us = self.links.find_next_tick(entry_relay, reply_us)?;
         table.add_sample(get_class(circuit), compute_bin(start_us, tick_us), bin);
-        if let Some(has_quorum) = has_early_quorum.filter(|_| !self.is_control) {
-            table.add_sample(EARLY_CLASS, compute_bin(early_start_us, tick_us), has_quorum.into());
+        if let Some(step) = next_step.filter(|_| !self.is_control) {
+            table.add_sample(
+                EARLY_CLASS,
+                compute_bin(early_start_us, tick_us),
+                step.classify_circuit(circuit),
+            );
         }
         table.add_sample(PHASE_CLASS, round_trip.compute_arrival_bin(reply_us), phase_bin);
         Some(())
@@ -239,7 +234,7 @@ impl Observer<'_> {
             let find_tick = |time_us| self.links.find_next_tick(peer, time_us);
             Some((find_tick(predicted_us)? - find_tick(actual_us)?).abs())
         };
-        let links = self.links.0[near.peer].iter().filter(|link| link.neighbor == far.peer);
+        let links = self.links.by_peer[near.peer].iter().filter(|link| link.neighbor == far.peer);
         let errors = links.filter_map(|link| {
             let request_us = link.outbound.find_delivery_time(near.opened_us)?;
             let reply_us = link.inbound.find_delivery_time(far.answered_us)?;
@@ -253,11 +248,11 @@ impl Observer<'_> {
         &self,
         table: &RatioTable,
         circuit: &Circuit,
-        has_early_quorum: Option<bool>,
+        next_step: Option<NextStep>,
     ) -> Option<Vec<MemberEvidence>> {
         let round_trip = self.measure_round_trip(circuit)?;
         let RoundTrip { entry_relay, bin, phase_bin, .. } = round_trip;
-        let peer_count = self.links.0.len();
+        let peer_count = self.links.by_peer.len();
         let (request_us, reply_delay_us) = self.locate_last_cells(circuit);
         let mut search = PathSearch {
             network: &self.trace.network,
@@ -268,7 +263,7 @@ impl Observer<'_> {
             phase_ratios: table.compute_ratios(PHASE_CLASS, phase_bin, PHASE_BIN_COUNT),
             early_ratios: table.compute_ratios(
                 EARLY_CLASS,
-                has_early_quorum.map_or(-1, i64::from),
+                next_step.map_or(-1, |step| step.classify_circuit(circuit)),
                 BIN_COUNT,
             ),
             path: Vec::new(),
@@ -296,7 +291,7 @@ impl PathSearch<'_> {
     /// Adds every path with `link_count` more links from `peer`, which has the request at `time_us`.
     fn extend_path(&mut self, peer: usize, time_us: i64, link_count: usize) {
         let RoundTrip { entry_relay, start_us, early_start_us, .. } = self.round_trip;
-        for link in &self.links.0[peer] {
+        for link in &self.links.by_peer[peer] {
             let next = link.neighbor;
             if (link_count == 1 || self.network.is_relay(next))
                 && next != entry_relay
