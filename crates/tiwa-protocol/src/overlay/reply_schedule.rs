@@ -12,9 +12,10 @@ const FIRST_SLOT_PERCENTILE: usize = 99;
 /// It is at most [`MAX_TAIL_EXTENSION`] above this one, or one busy member would delay every reply.
 const BASE_PERCENTILE: usize = 97;
 const MAX_TAIL_EXTENSION: Duration = Duration::from_millis(40);
-/// Added to the first slot. An entry relay has only 4 paths to a leaf, so a reply that misses the slot
-/// because of visible frame times names its member. See `journal/relay-core-privacy.md`.
-const FIRST_SLOT_MARGIN: Duration = Duration::from_millis(25);
+/// The first slot adds the distance from the early slot's percentile to the base one, within these bounds.
+/// An entry relay has only 4 paths to a leaf, so a reply that misses the slot because of visible frame
+/// times names its member. See `journal/relay-core-privacy.md` and `journal/send-gate.md`.
+const FIRST_SLOT_MARGINS: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(55)];
 /// Bounds the delay that slow or lying peers can impose on other circuits.
 const MAX_FIRST_SLOT: Duration = Duration::from_millis(850);
 /// Later slots are this fraction of the first one apart.
@@ -28,7 +29,7 @@ const EARLY_SLOT_PERCENTILE: usize = 90;
 /// It is at most this multiple of the median, or one congested neighbour would delay every early reply.
 const MAX_EARLY_SLOT_FACTOR: f64 = 1.35;
 /// After an early reply, few clients wait for the first slot, so it is later by this fraction.
-const EARLY_REPLY_EXTENSION_DIVISOR: u32 = 4;
+const EARLY_REPLY_EXTENSION_DIVISOR: u32 = 8;
 const MAX_SAMPLE_COUNT: usize = 1024;
 /// The early slot follows only this many, so that it recovers soon after a burst of delays.
 const EARLY_SAMPLE_COUNT: usize = 256;
@@ -157,9 +158,11 @@ impl RoundTrips {
             if find_percentile(&mut samples, 50) <= MAX_FIRST_SLOT {
                 samples.retain(|&sample| sample <= MAX_FIRST_SLOT);
             }
-            let [tail, base] = [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE]
-                .map(|percentile| find_percentile(&mut samples, percentile));
-            let first_slot = tail.min(base + MAX_TAIL_EXTENSION) + FIRST_SLOT_MARGIN;
+            let [tail, base, early] =
+                [FIRST_SLOT_PERCENTILE, BASE_PERCENTILE, EARLY_SLOT_PERCENTILE]
+                    .map(|percentile| find_percentile(&mut samples, percentile));
+            let margin = (base - early).clamp(FIRST_SLOT_MARGINS[0], FIRST_SLOT_MARGINS[1]);
+            let first_slot = tail.min(base + MAX_TAIL_EXTENSION) + margin;
             self.first_slot = first_slot.min(MAX_FIRST_SLOT);
         }
     }
@@ -189,7 +192,7 @@ mod tests {
         assert_eq!(schedule.get_early_delay(shape, link_rate), Some(Duration::from_millis(340)));
         let slots = [build_shape((0, 0)), shape]
             .map(|shape| schedule.schedule_reply(Duration::ZERO, shape, link_rate).as_millis());
-        assert_eq!(slots, [400, 500]);
+        assert_eq!(slots, [410, 461]);
     }
 
     #[test]
@@ -233,6 +236,16 @@ mod tests {
         assert_eq!(compute_first_slot_ms(|rank| if rank < 85 { 400 } else { 1400 }), 425);
         assert!(compute_first_slot_ms(|rank| 300 + 4 * rank) >= 300 + 4 * 99);
         assert_eq!(compute_first_slot_ms(|rank| if rank < 85 { 400 } else { 800 }), 825);
+    }
+
+    #[test]
+    fn margin_of_the_first_slot_grows_with_the_tail_up_to_55_ms() {
+        for (late_ms, expected_ms) in [(410, 435), (440, 480), (600, 655)] {
+            assert_eq!(
+                compute_first_slot_ms(|rank| if rank < 95 { 400 } else { late_ms }),
+                expected_ms
+            );
+        }
     }
 
     #[test]
