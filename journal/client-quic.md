@@ -46,5 +46,18 @@ datagram socket in the default dialer, and passed.
 - A network sees a packet every 20 s while a client runs. If a NAT's public address changes during a connection, the guard and an observer see its connection ID at both addresses, as they would see TCP's sequence numbers.
 - A NAT that forgets a port within 20 s, or a guard that restarts between two of those packets, costs the next operation 1 s and moves the client to a standby guard, on TCP.
 - A process that exits may not send its close. The guard then keeps the connection, and retransmits to that address, for up to 45 s.
-- A guard buffers incomplete uploads in its own memory. Clients at 12 addresses can make that 1.3 GiB, where TCP's buffers had the kernel's limit.
-- The traffic analysis on real traces still sees TCP clients, whose writes show each message exactly. It was not run on QUIC.
+- A guard buffers incomplete uploads in its own memory, where TCP's buffers had the kernel's limit.
+
+## Bounding those buffers
+
+Clients at 12 addresses could make a guard hold 1.3 GiB: 1,536 connections, each with a full window behind one missing byte. quinn does not report what a connection buffers.
+
+| Option | Why not, or its cost |
+|---|---|
+| A smaller window for all | 256 KiB allows 20 Mbit/s at 100 ms, and still sums to 580 MiB |
+| Fewer connections | 384 would send a third of a guard's 600 users to TCP |
+| A small window, and credit for each declared batch | An exact bound, but every write of over 64 KiB waits most of a round trip |
+| Closing the connections whose oldest message is old | One byte a connection would displace honest clients on thin links |
+| **Counting the bytes that have arrived since the oldest unread message began** | An upper bound from QUIC's own statistics. Above 64 MiB in all, the largest connection of the largest address closes, as with unsent replies |
+
+The limit can be exceeded by what arrives in 200 ms, which is 25 MB at 1 Gbit/s. A closed connection keeps its buffers for three probe timeouts, and its client chooses the round trip, so the guard reads them out when it drops the connection.
