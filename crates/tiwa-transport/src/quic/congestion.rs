@@ -23,9 +23,12 @@ const MAX_WINDOW_BYTES: u64 = 1 << 20;
 /// quinn paces 1.25 windows a round trip. At 100 ms that is 50 Mbit/s, or 14 ms for a typical read.
 const INITIAL_CLIENT_WINDOW_BYTES: u64 = 512 << 10;
 /// Only loss shrinks a client link's window below this, since a busy CPU also looks like a queue. The
-/// link regains it [`RESTART_DELAY`] later, because it may send too little to grow by acknowledgements.
+/// link regains it after [`RESTART_DELAY`] with spare capacity, because it may send too little to grow by
+/// acknowledgements.
 const RESTART_WINDOW_BYTES: u64 = 128 << 10;
 const RESTART_DELAY: Duration = Duration::from_secs(3);
+/// A client link whose first round trip is longer is probably thin, and starts with [`RESTART_WINDOW_BYTES`].
+const MAX_FAST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A queue this long counts as congestion on a client's link, whose router may buffer seconds.
 const MAX_CLIENT_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// quinn paces no window above `u32::MAX`.
@@ -58,6 +61,8 @@ pub struct LossTolerantController {
     period_end: Option<Instant>,
     excess_loss_bytes: u64,
     decreased_at: Option<Instant>,
+    /// The latest decrease, or the latest time after it at which the window limited the link.
+    limited_at: Option<Instant>,
 }
 
 impl LossTolerantController {
@@ -72,6 +77,7 @@ impl LossTolerantController {
             period_end: None,
             excess_loss_bytes: 0,
             decreased_at: None,
+            limited_at: None,
         }
     }
 
@@ -81,6 +87,9 @@ impl LossTolerantController {
     }
 
     fn handle_acknowledgement(&mut self, byte_count: u64, round_trip: Duration, now: Instant) {
+        if self.is_client_link && self.period_end.is_none() && round_trip > MAX_FAST_ROUND_TRIP {
+            self.window_bytes = self.window_bytes.min(RESTART_WINDOW_BYTES);
+        }
         if self.period_end <= Some(now) {
             self.period_end = Some(now + MINIMUM_PERIOD);
             self.min_round_trips = [round_trip, self.min_round_trips[0]];
@@ -106,7 +115,7 @@ impl LossTolerantController {
                 _ => MIN_WINDOW_PACKETS * self.packet_bytes,
             };
             self.window_bytes = (used_bytes * DECREASE_PERCENT / 100).max(min_bytes);
-            self.decreased_at = Some(now);
+            (self.decreased_at, self.limited_at) = (Some(now), Some(now));
         }
     }
 
@@ -135,13 +144,21 @@ impl Controller for LossTolerantController {
     }
 
     fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
-        if self.is_client_link && self.decreased_at.is_some_and(|time| now >= time + RESTART_DELAY)
-        {
+        if self.is_client_link && self.limited_at.is_some_and(|time| now >= time + RESTART_DELAY) {
             self.window_bytes = self.window_bytes.max(RESTART_WINDOW_BYTES);
         }
     }
 
-    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
+    fn on_end_acks(
+        &mut self,
+        now: Instant,
+        in_flight_bytes: u64,
+        is_app_limited: bool,
+        _: Option<u64>,
+    ) {
+        if !is_app_limited {
+            self.limited_at = self.limited_at.and(Some(now));
+        }
         self.in_flight_bytes = in_flight_bytes;
     }
 
@@ -265,6 +282,20 @@ mod tests {
         assert_eq!(controller.window(), 14_000);
         controller.on_sent(later + RESTART_DELAY, 1, 1);
         assert_eq!(controller.window(), RESTART_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn thin_client_link_starts_with_a_small_window_and_keeps_a_lower_one_while_it_is_full() {
+        let (mut controller, start) = (LossTolerantController::for_client_link(), Instant::now());
+        controller.handle_acknowledgement(0, Duration::from_millis(600), start);
+        assert_eq!(controller.window(), RESTART_WINDOW_BYTES);
+        controller.on_congestion_event(start, start, false, 20_000);
+        controller.on_end_acks(start + RESTART_DELAY, 14_000, false, None);
+        let windows = [1, 2].map(|factor| {
+            controller.on_sent(start + RESTART_DELAY * factor, 1, 0);
+            controller.window()
+        });
+        assert_eq!(windows, [14_000, RESTART_WINDOW_BYTES]);
     }
 
     #[test]
