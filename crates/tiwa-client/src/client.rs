@@ -333,6 +333,7 @@ impl Client {
     /// A program calls this before it exits.
     pub async fn close(&self) {
         drop(self.operation_permits.acquire_many(MAX_CONCURRENT_OPERATIONS).await);
+        self.wait_for_gate().await;
     }
 
     async fn run_read(

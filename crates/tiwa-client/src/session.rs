@@ -56,6 +56,8 @@ pub enum Command {
     Connect(ConnectSender),
     Send(EventSender, Vec<OutgoingRequest>),
     Observe(LinkObserver),
+    /// Drops the sender once the end of the connection would not show when an operation ended.
+    WaitForGate(oneshot::Sender<()>),
     /// Moves to a standby guard, unless the connection is newer than this.
     ReplaceGuard {
         connected_before: MonotonicTime,
@@ -165,6 +167,7 @@ impl Session {
                     biased;
                     received = self.commands.recv() => match received {
                         None => return,
+                        Some(Command::WaitForGate(_)) => {}
                         received => command = received,
                     },
                     result = wait_for_standby(&mut self.search) => standby = result,
@@ -449,6 +452,7 @@ impl Session {
                 });
                 self.queue_requests(connection, requests);
             }
+            Command::WaitForGate(waiter) => connection.link.sender.add_waiter(waiter),
             Command::Observe(observer) => self.observer = Some(observer),
             Command::ReplaceGuard { connected_before } => {
                 connection.is_guard_replaced |= connection.opened_at <= connected_before
@@ -487,7 +491,7 @@ fn fail_command(command: Command, error: &ClientError) {
                 (Some((events.clone(), request.request_id, None)), RequestEvent::Failed)
             }));
         }
-        Command::Observe(_) | Command::ReplaceGuard { .. } => {}
+        Command::Observe(_) | Command::WaitForGate(_) | Command::ReplaceGuard { .. } => {}
     }
 }
 

@@ -63,7 +63,7 @@ mod tests {
                             events.send((request.request_id, RequestEvent::Reply(reply.clone())));
                     }),
                     Command::ReplaceGuard { .. } => return,
-                    Command::Observe(_) => {}
+                    Command::Observe(_) | Command::WaitForGate(_) => {}
                 }
             }
         };
