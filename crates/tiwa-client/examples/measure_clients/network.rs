@@ -248,7 +248,7 @@ async fn start_listeners(
                     })
                 }
                 Some(attempt) = quic_acceptor.receive_attempt() => {
-                    tokio::spawn(async move { serve_link(attempt.accept().await.ok()?, guard_id, events).await })
+                    tokio::spawn(async move { serve_link(attempt.accept(Default::default()).await.ok()?, guard_id, events).await })
                 }
             };
         }
