@@ -56,7 +56,10 @@ enum Readiness {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     priority: Priority,
-    /// Orders peers of equal priority.
+    /// Whether it is designated, and would hand off seats in a large core. A volunteer could otherwise
+    /// go first by joining again.
+    is_seated: bool,
+    /// Orders the remaining ties.
     rank: u64,
     peer_id: PeerId,
     group_index: usize,
@@ -87,6 +90,7 @@ pub(super) fn select_relays(
     let storage_peers: Vec<_> = directory.iter_peers_with_role(Role::Storage).collect();
     let position_count = select_core_size(directory, &storage_peers, current.relays.len());
     let key = hash_value("tiwa/5/relay-rank", &directory.network_id).to_u64();
+    let unseated = BTreeSet::from_iter(directory.iter_seatless_relays());
     let describe_peer = |&(peer_id, peer): &(PeerId, &PeerInfo)| {
         let priority = get_priority(directory, peer_id, peer);
         let rank = match priority {
@@ -98,6 +102,10 @@ pub(super) fn select_relays(
             peer_id,
             Candidate {
                 priority,
+                is_seated: position_count > COMPLETE_CORE_SIZE
+                    && priority == Priority::Designated
+                    && directory.get_seat_count(peer_id) > 0
+                    && !unseated.contains(&peer_id),
                 rank,
                 peer_id,
                 group_index: peer.group.0.into(),
@@ -142,13 +150,13 @@ pub(super) fn select_relays(
 }
 
 impl Selection<'_> {
-    /// Returns the cost of giving a position to `candidate`, if `ip_count` relays shared its address
-    /// and its group had `extra_count` more.
+    /// Returns the cost of giving a position to `candidate`, if it had `drawback_count` drawbacks and
+    /// its group had `extra_count` more.
     fn compute_cost(
         &self,
         candidate: Candidate,
         readiness: Readiness,
-        [ip_count, extra_count]: [usize; 2],
+        [drawback_count, extra_count]: [usize; 2],
     ) -> impl Ord + use<> {
         let (priority, count) = (candidate.priority, self.group_counts[candidate.group_index]);
         let is_over_limit = count >= self.group_limit;
@@ -157,7 +165,7 @@ impl Selection<'_> {
             is_over_limit,
             readiness,
             priority,
-            ip_count,
+            drawback_count,
             count + extra_count,
         )
     }
@@ -176,9 +184,12 @@ impl Selection<'_> {
         let others = self.pools.iter().filter_map(|it| Some((*it.last()?, Readiness::Unmeasured)));
         let candidates = standbys.chain(others).filter(|it| readiness_range.contains(&it.1));
         let best = candidates.min_by_key(|&(it, readiness)| {
-            // Relays at one address share an uplink, and fail together.
-            let ip_count = self.ip_counts.get(&it.ip).filter(|_| readiness < Readiness::Unmeasured);
-            (self.compute_cost(it, readiness, [ip_count.copied().unwrap_or(0), 0]), it)
+            let drawback_count = match readiness {
+                Readiness::Unmeasured => it.is_seated.into(),
+                // Relays at one address share an uplink, and fail together.
+                _ => self.ip_counts.get(&it.ip).copied().unwrap_or(0),
+            };
+            (self.compute_cost(it, readiness, [drawback_count, 0]), it)
         });
         best.map(|(candidate, _)| candidate)
     }
@@ -187,6 +198,14 @@ impl Selection<'_> {
     fn is_improvement(&self, candidate: Candidate, holder: Candidate) -> bool {
         self.compute_cost(candidate, Readiness::Proven, [0, self.tolerated_imbalance])
             < self.compute_cost(holder, Readiness::Proven, [0, 0])
+    }
+
+    /// Whether `candidate` can replace `standby` so that neither gains or loses a seat, as when relays
+    /// return from a partition.
+    fn saves_handoffs(&self, candidate: Candidate, standby: Candidate) -> bool {
+        (candidate.priority, candidate.is_seated, standby.is_seated)
+            == (standby.priority, false, true)
+            && self.group_counts[candidate.group_index] < self.group_limit
     }
 
     fn take_candidate(&mut self, candidate: Candidate) {
@@ -253,7 +272,8 @@ impl Selection<'_> {
                     && slot.is_none_or(|(standby, _)| {
                         optional_count > 0
                             && standby.priority != Priority::Stalled
-                            && self.is_improvement(*candidate, standby)
+                            && (self.is_improvement(*candidate, standby)
+                                || self.saves_handoffs(*candidate, standby))
                     })
             };
             let best = self.find_best(Readiness::Unmeasured..=Readiness::Unmeasured);

@@ -15,6 +15,7 @@ mod governance;
 mod hidden_lock;
 mod join_codes;
 mod known_issues;
+mod large_networks;
 mod liar;
 mod link_outages;
 mod link_rate;

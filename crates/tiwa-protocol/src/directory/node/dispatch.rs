@@ -25,7 +25,7 @@ pub(super) const EPOCH_TIMEOUT: Duration = Duration::from_secs(4);
 const EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// In a large network the interval grows to this. The flood brings the epoch that ends a stall.
 const MAX_EPOCH_REQUEST_INTERVAL: Duration = Duration::from_secs(20);
-/// Until then a peer asks only its parents in the tree, to which it is connected.
+/// Until then a peer asks only its parents in the tree, which bounds its connections.
 const PARENT_TIMEOUT: Duration = Duration::from_secs(12);
 /// Covers the bytes that a sender sends and those that it fetches.
 const SENDER_LIMIT: RateLimit = RateLimit { bytes_per_s: 1 << 20, burst: Duration::from_secs(16) };
@@ -163,9 +163,11 @@ impl DirectoryNode {
             && context.now < context.epoch_installed_at + PARENT_TIMEOUT
             && !context.tree.parents.is_empty()
         {
-            let index = context.choose_index(context.tree.parents.len());
-            let parent =
-                context.directory.get_listed_peer(context.tree.parents[index]).identity_key;
+            // The first parents would have sent the epoch unasked.
+            let mut parents = context.tree.parents.iter().rev().cycle();
+            let parent = *parents.nth(self.parent_request_count).expect("there is a parent");
+            let parent = context.directory.get_listed_peer(parent).identity_key;
+            self.parent_request_count += 1;
             return self.follower.request_update(context, parent);
         }
         let peers = self.context.directory.iter_unremoved_peers();
@@ -210,7 +212,7 @@ impl DirectoryNode {
 
     fn install_directory(&mut self, directory: Directory) {
         self.next_epoch_request_at = self.context.now + EPOCH_TIMEOUT;
-
+        self.parent_request_count = 0;
         self.context.epoch_installed_at = self.context.now;
         let context = &mut self.context;
         let update = directory

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tiwa_crypto::hash::Digest;
 
-use crate::directory::{Directory, PeerId, PeerInfo, PeerStatus};
+use crate::directory::{Directory, EXIT_COUNT, PeerId, PeerInfo, PeerStatus};
 
 /// One peer's edges. There are none without a [large core](Directory::has_large_core).
 #[derive(Default)]
@@ -42,11 +42,12 @@ impl FloodTree {
         tree.parents = candidates.select_parents(own_id, directory.get_listed_peer(own_id)).0;
         if candidates.authorities.contains(&own_id) || candidates.relays.contains(&Some(own_id)) {
             for (peer_id, peer) in directory.iter_unremoved_peers() {
-                let (parents, sender_count) = candidates.select_parents(peer_id, peer);
+                let (parents, [sender_count, active_count]) =
+                    candidates.select_parents(peer_id, peer);
                 match parents.iter().position(|&parent| parent == own_id) {
                     Some(index) if index < sender_count => tree.children.insert(peer_id),
-                    Some(_) => tree.backup_children.insert(peer_id),
-                    None => continue,
+                    Some(index) if index < active_count => tree.backup_children.insert(peer_id),
+                    _ => continue,
                 };
             }
         }
@@ -70,30 +71,30 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// Returns the parents of `peer_id`, and how many of them send it each epoch's content. A failed
-    /// parent is skipped, so no other peer's parents change with it.
-    fn select_parents(&self, peer_id: PeerId, peer: &PeerInfo) -> (Vec<PeerId>, usize) {
+    /// Returns the parents of `peer_id`, how many of them send it each epoch's content, and how many
+    /// send it anything unasked. A failed parent is skipped, so no other peer's parents change with it.
+    fn select_parents(&self, peer_id: PeerId, peer: &PeerInfo) -> (Vec<PeerId>, [usize; 2]) {
         let iter_relays = |start: usize| {
             iter_cyclic(&self.relays, start).flatten().filter(move |&id| id != peer_id)
         };
         let exits = Vec::from_iter(self.directory.iter_exits(peer_id));
         let position = self.positions.binary_search_by_key(&peer_id, |it| it.0);
-        let (parents, sender_count) = if self.authorities.contains(&peer_id) {
-            (Vec::new(), 0)
+        let (parents, [sender_count, active_count]) = if self.authorities.contains(&peer_id) {
+            (Vec::new(), [0, 0])
         } else if let Ok(position) = position.map(|index| self.positions[index].1) {
             let authorities = iter_cyclic(&self.authorities, position)
                 .filter(|&id| self.directory.get_listed_peer(id).status == PeerStatus::Active);
             // Both authorities may be faulty, and the next position shares one of them.
-            (authorities.take(2).chain(iter_relays(position + 4).take(2)).collect(), 2)
+            (authorities.take(2).chain(iter_relays(position + 4).take(2)).collect(), [2, 4])
         } else if exits.is_empty() {
             // A guard's clients wait for each epoch.
-            (iter_relays(peer_id.0 as usize).take(3).collect(), 2)
+            (iter_relays(peer_id.0 as usize).take(3).collect(), [2, 3])
         } else {
             let relays = iter_cyclic(&exits, peer_id.0 as usize)
                 .filter_map(|position| *self.relays.get(usize::from(position))?);
-            (relays.chain(iter_relays(peer_id.0 as usize)).take(2).collect(), 1)
+            (relays.chain(iter_relays(peer_id.0 as usize)).take(EXIT_COUNT).collect(), [1, 2])
         };
-        (parents, if peer.status == PeerStatus::Active { sender_count } else { 0 })
+        (parents, [if peer.status == PeerStatus::Active { sender_count } else { 0 }, active_count])
     }
 }
 

@@ -110,6 +110,8 @@ pub struct DirectoryNode {
     forked_peers: BTreeMap<PeerId, u64>,
     next_tick_at: MonotonicTime,
     next_epoch_request_at: MonotonicTime,
+    /// The parents in the tree that were asked since the latest epoch.
+    parent_request_count: usize,
 }
 
 impl DirectoryNode {
@@ -137,6 +139,7 @@ impl DirectoryNode {
             forked_peers: BTreeMap::new(),
             next_tick_at: now + dispatch::TICK_INTERVAL,
             next_epoch_request_at: now + dispatch::EPOCH_TIMEOUT,
+            parent_request_count: 0,
             bootstrap_keys: config.bootstrap_keys,
             context: Context {
                 identity_key: config.identity_key,

@@ -3,9 +3,11 @@
 //! The overlay and the handoffs are models. To fit in memory, the nodes share each verified epoch and
 //! store nothing. CPU time is measured, but takes no virtual time.
 
+mod epoch_cost;
 mod handoffs;
 mod measurements;
 mod scenarios;
+mod tests;
 mod transport;
 
 use std::{
@@ -26,7 +28,7 @@ use tiwa_crypto::{
 };
 
 use self::{handoffs::Handoffs, transport::Transport};
-use super::{DirectoryAction, DirectoryNode, NodeConfig};
+use super::{DirectoryAction, DirectoryNode, Envelope, Message, NodeConfig};
 use crate::{
     directory::{
         Credential, Directory, Entry, GroupId, LinkRate, PeerId, PeerKeys, PeerStatus, Role,
@@ -70,6 +72,9 @@ struct Host {
 /// The time, a sequence number, the receiver, and the sender and bytes unless it is a timer.
 type Event = (MonotonicTime, u64, usize, Option<(usize, Vec<u8>)>);
 
+/// Takes the sender and the receiver, and returns whether to deliver the message.
+type MessageFilter = Box<dyn Fn([usize; 2], &Message) -> bool>;
+
 /// The counts since the last [`Simulation::take_statistics`].
 #[derive(Default)]
 struct Statistics {
@@ -95,6 +100,7 @@ struct Simulation {
     events: BinaryHeap<Reverse<Event>>,
     event_count: u64,
     transport: Transport,
+    message_filter: Option<MessageFilter>,
     handoffs: Handoffs,
     /// The latest epoch, and when it was decided.
     directory: Arc<Directory>,
@@ -114,7 +120,7 @@ fn found_network(peer_count: usize, rng: &mut ChaCha8Rng) -> (Directory, [Vec<Si
     let machine_count = peer_count / PEERS_PER_MACHINE;
     let addresses = Vec::from_iter((0..peer_count).map(|it| create_address(it, machine_count)));
     let network = generate_local_network(&addresses, LinkRate::default(), rng)
-        .with_designated_count(peer_count * 23 / 100);
+        .with_designated_count((peer_count * 23 / 100).max(80));
     let genesis = network.genesis.verify().unwrap();
     let keys =
         Vec::from_iter(network.peer_seeds.iter().map(|it| PeerKeys::from_seed(it).identity_key));
@@ -148,6 +154,7 @@ impl Simulation {
             events: BinaryHeap::new(),
             event_count: 0,
             transport: Transport::new(peer_count / PEERS_PER_MACHINE),
+            message_filter: None,
             handoffs: Handoffs::new(&directory),
             overlay_neighbors: list_overlay_neighbors(&directory),
             directory,
@@ -316,6 +323,14 @@ impl Simulation {
             match action {
                 DirectoryAction::Send { peer, bytes } => {
                     let receiver = self.host_indexes[&peer];
+                    if let Some(is_delivered) = &self.message_filter
+                        && !is_delivered(
+                            [index, receiver],
+                            &Envelope::from_bytes(&bytes).unwrap().message,
+                        )
+                    {
+                        continue;
+                    }
                     let is_running = self.hosts.get(receiver).is_none_or(|it| it.node.is_some());
                     let arrival = self.transport.send_message(
                         [index, receiver],

@@ -1,4 +1,4 @@
-//! The faults of the full-size run, and tests of the directory under them.
+//! The faults of the full-size run.
 
 use std::time::Duration;
 
