@@ -118,7 +118,7 @@ pub struct PeerStatus {
 /// A peer's [`tiwa_protocol::directory::Penalty`]. Its text tells the volunteer the cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PenaltyReport {
-    /// The peer keeps one in `2^shed_level` of its seats. It is 0 if a committee has skipped it.
+    /// The peer keeps one in `2^shed_level` of its seats. It is 0 after a skip or a silence.
     pub shed_level: u8,
     /// Rounded up.
     pub remaining_minutes: u64,
@@ -130,7 +130,7 @@ impl fmt::Display for PenaltyReport {
         match 2_u32.saturating_pow(shed_level.into()) {
             1 => write!(
                 formatter,
-                "the peer did not answer a handoff in time, so it gets no further seat for \
+                "the peer did not answer others in time, so it gets no further seat for \
                  {remaining_minutes} min; check its connection, CPU and disk"
             ),
             divisor => write!(

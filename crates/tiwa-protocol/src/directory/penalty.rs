@@ -1,4 +1,4 @@
-//! The peers that get no further seat for a while, because they have slowed a committee.
+//! The peers that get no further seat for a while, because they have slowed a committee or stalled.
 //!
 //! A skipped peer keeps its other seats, so a false penalty starts no handoff. Only a peer's own
 //! statement sheds seats, and each of those is replaced by a join.
@@ -29,7 +29,7 @@ const MAX_STALL_MS: u64 = 600_000;
 /// A period in which placement gives a peer no further seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Penalty {
-    /// The peer keeps one in `2^shed_level` of its seats. It is 0 if a committee has skipped it.
+    /// The peer keeps one in `2^shed_level` of its seats. It is 0 after a skip or a silence.
     pub shed_level: u8,
     doubling_count: u8,
     started_ms: u64,

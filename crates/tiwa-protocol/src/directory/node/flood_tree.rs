@@ -9,6 +9,10 @@ use tiwa_crypto::hash::Digest;
 
 use crate::directory::{Directory, EXIT_COUNT, PeerId, PeerInfo, PeerStatus};
 
+/// A search for parents covers this many positions, or the first relays of a starting network would
+/// each get thousands of children. A peer that finds none asks random peers.
+const MAX_SEARCHED_POSITIONS: usize = 8;
+
 /// One peer's edges. There are none without a [large core](Directory::has_large_core).
 #[derive(Default)]
 pub(super) struct FloodTree {
@@ -42,6 +46,10 @@ impl FloodTree {
         tree.parents = candidates.select_parents(own_id, directory.get_listed_peer(own_id)).0;
         if candidates.authorities.contains(&own_id) || candidates.relays.contains(&Some(own_id)) {
             for (peer_id, peer) in directory.iter_unremoved_peers() {
+                // An unannounced peer asks for epochs itself.
+                if peer.onion_key.is_none() {
+                    continue;
+                }
                 let (parents, [sender_count, active_count]) =
                     candidates.select_parents(peer_id, peer);
                 match parents.iter().position(|&parent| parent == own_id) {
@@ -75,7 +83,10 @@ impl<'a> Candidates<'a> {
     /// send it anything unasked. A failed parent is skipped, so no other peer's parents change with it.
     fn select_parents(&self, peer_id: PeerId, peer: &PeerInfo) -> (Vec<PeerId>, [usize; 2]) {
         let iter_relays = |start: usize| {
-            iter_cyclic(&self.relays, start).flatten().filter(move |&id| id != peer_id)
+            iter_cyclic(&self.relays, start)
+                .take(MAX_SEARCHED_POSITIONS)
+                .flatten()
+                .filter(move |&id| id != peer_id)
         };
         let exits = Vec::from_iter(self.directory.iter_exits(peer_id));
         let position = self.positions.binary_search_by_key(&peer_id, |it| it.0);

@@ -2,8 +2,16 @@
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
-use super::{Simulation, measurements::compute_percentile_s, scenarios::Conditions};
-use crate::directory::{ConsensusMessage, Message, PeerClass, PeerId, PeerStatus, Vote, VoteKind};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    super::flood_tree::FloodTree, Simulation, found_network, measurements::compute_percentile_s,
+    scenarios::Conditions,
+};
+use crate::directory::{
+    ConsensusMessage, Directory, Message, PeerClass, PeerId, PeerInfo, PeerStatus, Vote, VoteKind,
+};
 
 const PEER_COUNT: usize = 320;
 const CALM: Conditions =
@@ -146,4 +154,20 @@ fn authorities_fetch_the_entries_and_the_locks_that_they_lack() {
     simulation.run_period(70, Conditions { max_queue_delay_ms: 300, ..CALM });
     assert_eq!(count_seats(&simulation, &victims), 0);
     assert!(request_counts.iter().all(|count| count.get() > 0), "{request_counts:?}");
+}
+
+#[test]
+fn first_relay_of_a_starting_network_gets_a_bounded_share_of_the_peers() {
+    let (mut directory, _) = found_network(1000, &mut ChaCha8Rng::seed_from_u64(1));
+    let relays = Vec::from_iter(directory.iter_relays().map(|(id, peer)| (id, peer.clone())));
+    let count_children = |directory: &Directory| {
+        let tree = FloodTree::default().compute_successor(directory, Some(relays[0].0)).unwrap();
+        tree.children.len() + tree.backup_children.len()
+    };
+    let usual_count = count_children(&directory);
+    for (peer_id, peer) in &relays[1..] {
+        directory.set_peer(*peer_id, PeerInfo { onion_key: None, ..peer.clone() });
+    }
+    let child_count = count_children(&directory);
+    assert!((usual_count..6 * usual_count).contains(&child_count), "{usual_count}, {child_count}");
 }
