@@ -50,7 +50,6 @@ mod padded_links;
 mod reclaiming;
 mod relay_core;
 mod relay_failures;
-mod relay_growth;
 mod release_deadlines;
 mod release_model;
 mod release_outages;
