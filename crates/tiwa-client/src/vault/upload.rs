@@ -256,6 +256,14 @@ impl Vault {
         if let lost_count @ 1.. = missing_ids.intersection(&root.chunk_ids).count() {
             return Err(VaultError::LostChunks(lost_count));
         }
+        if let Some(record) =
+            base.find_unchanged_record(record_index, &root, &file.ledger, loss_time_ms)
+        {
+            if source.is_directory {
+                self.state.store_baseline(copy_id, &next_baseline)?;
+            }
+            return Ok(record.clone());
+        }
         if let Some(baseline) = baseline.clone() {
             self.state.store_baseline(copy_id, &baseline.add_candidate(&next_baseline))?;
         }

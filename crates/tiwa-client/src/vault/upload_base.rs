@@ -11,14 +11,14 @@ use futures_util::{FutureExt, future::OptionFuture};
 
 use super::{
     PutMode, Vault, VaultError, check_name,
-    chunk_ledger::{LatestVersion, SavedTree},
+    chunk_ledger::{ChunkLedger, LatestVersion, SavedTree},
     companion::{Companion, CompanionKey},
     index::{CachedRecord, Intent, derive_record_index},
     pack_reader::PackRetries,
     retry::retry_on_conflict,
     root::Root,
     tree::{keys::TreeKeys, merge::Baseline, reader::TreeRead},
-    write::{ContentKind, WriteBase},
+    write::{ContentKind, NewRoot, WriteBase},
 };
 use crate::{ReadHint, stopwatch::Stopwatch};
 
@@ -41,6 +41,26 @@ pub struct PrefetchedRoot {
 impl From<Option<Vec<u8>>> for PrefetchedRoot {
     fn from(content: Option<Vec<u8>>) -> Self {
         Self { content, companion: None }
+    }
+}
+
+impl UploadBase {
+    /// Returns this version if the device holds its receipts, and a write of `root` would change nothing:
+    /// not the content, its chunks, their time of checking, nor the state of an interrupted write.
+    pub fn find_unchanged_record(
+        &self,
+        record_index: u64,
+        root: &NewRoot,
+        ledger: &ChunkLedger,
+        loss_time_ms: u64,
+    ) -> Option<&CachedRecord> {
+        let (index, tree) = (&self.write_base.as_ref()?.index, &self.latest.tree.as_ref()?.root);
+        let is_unchanged = !self.needs_merge
+            && (tree.digest, tree.checked_at_ms) == (root.root.get_digest(), loss_time_ms)
+            && self.latest.chunks.keys().eq(&root.chunk_ids)
+            && ledger.chunks.is_empty()
+            && index.intents.iter().all(|intent| intent.record_index != record_index);
+        index.records.get(&record_index).filter(|record| is_unchanged && record.proof.is_some())
     }
 }
 

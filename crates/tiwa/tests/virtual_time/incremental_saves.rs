@@ -55,6 +55,8 @@ fn edits_and_renames_write_no_unchanged_data() {
         device.measure_cost("first save", save()).await;
         let first_ids = list_chunk_ids(&inspector.read_manifest(NAME).await);
 
+        let cost = device.measure_cost("no change", save()).await;
+        assert!(cost.round_trip_count == 1 && cost.byte_count < 80_000);
         write_file(directory, "notes/150.txt", b"edited");
         let cost = device.measure_cost("edit of a note", save()).await;
         assert!(cost.round_trip_count == 3 && cost.byte_count < 150_000);
