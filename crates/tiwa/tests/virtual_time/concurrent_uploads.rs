@@ -25,8 +25,9 @@ fn overwrite_conflicts_if_the_version_changes_before_its_root_is_read() {
         let [laptop, desktop] = create_devices(cluster);
         save_chunked(&desktop.vault, b"first").await.unwrap();
         laptop.vault.get("story").await.unwrap();
-        // The laptop's next read caches this version, which shows that the read has ended.
-        save_chunked(&desktop.vault, b"first").await.unwrap();
+        // This saves the same content again. The laptop's next read caches that version,
+        // which shows that the read has ended.
+        desktop.vault.cancel_release("story").await.unwrap();
         let (state, identity) = StateDirectory::open(&laptop.state_path, PASSPHRASE).unwrap();
         let record_index = derive_record_index(&identity.seed, "story");
         let get_version = || state.load_index().unwrap().records[&record_index].version;

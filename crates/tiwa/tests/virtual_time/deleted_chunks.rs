@@ -55,9 +55,10 @@ fn root_is_not_written_again_after_its_removal_is_reclaimed() {
         let StoredDevice { vault, state_path } = StoredDevice::create(cluster, &owner.seed);
         let laptop = vault.with_dialer(Arc::new(dialer));
         let (state, _) = StateDirectory::open(&state_path, PASSPHRASE).unwrap();
-        let has_entry = || state.load_index().unwrap().find_catalog_end() > 0;
+        let is_writing_root = || !state.load_index().unwrap().intents.is_empty();
         desktop.list().await.unwrap();
-        let mut upload = poll_until(save_directory(&laptop, b"content", &|_| {}), has_entry).await;
+        let mut upload =
+            poll_until(save_directory(&laptop, b"content", &|_| {}), is_writing_root).await;
         let reads = stream::repeat(Duration::from_millis(300))
             .then(tokio::time::sleep)
             .map(|()| desktop.open_record("story"))

@@ -238,7 +238,10 @@ async fn overwrite_and_remove_chunks(network: &TestNetwork) {
     let set = format!("release set data --yes --after 1h --to {}", get_address(&laptop));
     desktop.build_command(&set).expect_exit(0);
     desktop.build_command("rm data").expect_error(0, "and its pending release");
-    assert_eq!(open_vault().read_content(&second_version).await.unwrap(), second_content);
+    assert!(matches!(
+        open_vault().read_content(&second_version).await,
+        Err(VaultError::MissingChunk)
+    ));
 
     fs::write(laptop.get_path("video"), generate_content((2 << 20) + 1)).unwrap();
     RunningCommand::spawn(&laptop, "put video").wait_for_line("Uploading: 1.");
