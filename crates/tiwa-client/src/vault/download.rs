@@ -250,7 +250,7 @@ impl Vault {
     }
 
     /// Like [`Self::mark_seen`]. A directory also becomes the baseline of each of `copies`, which are
-    /// those of [`Self::derive_copy_id`].
+    /// those of [`TreeKeys::derive_copy_id`].
     pub(super) fn mark_downloaded(
         &self,
         content: &Content,
@@ -262,8 +262,7 @@ impl Vault {
         {
             let baseline = Baseline::new(&keys, &manifest.entries);
             for &directory in copies {
-                self.state
-                    .store_baseline(self.derive_copy_id(&content.name, directory), &baseline)?;
+                self.state.store_baseline(keys.derive_copy_id(directory), &baseline)?;
             }
         }
         self.mark_seen(content)

@@ -192,11 +192,11 @@ impl Vault {
     /// Whether `directory` has entries, and this device has saved or downloaded it as `content`.
     pub fn is_known_copy(&self, content: &Content, directory: &Path) -> bool {
         let keys = self.derive_tree_keys(content).filter(|_| content.subtree.is_none());
-        let load_baseline =
-            || self.state.load_baseline(self.derive_copy_id(&content.name, Some(directory)));
         content.is_directory
             && directory.read_dir().is_ok_and(|mut entries| entries.next().is_some())
-            && keys.is_some_and(|keys| load_baseline().is_some_and(|it| it.has_keys(&keys)))
+            && keys.is_some_and(|it| {
+                self.state.load_baseline(it.derive_copy_id(Some(directory))).is_some()
+            })
     }
 
     /// Applies to `directory` what has changed in `content`, a whole directory record of the owner's,
@@ -228,11 +228,11 @@ impl Vault {
         let scan = (directory.clone(), keys.clone(), is_excluded.clone());
         let copy =
             run_blocking(move || LocalCopy::scan_directory(&scan.0, &scan.1, scan.2)).await?;
-        let copy_id = self.derive_copy_id(&content.name, Some(&directory));
+        let copy_id = keys.derive_copy_id(Some(&directory));
         let baseline = self.state.load_baseline(copy_id);
         // An empty directory is a new copy, and not one whose files were all removed.
         let baseline = baseline
-            .filter(|it| it.has_keys(&keys) && !copy.entries.is_empty())
+            .filter(|_| !copy.entries.is_empty())
             .unwrap_or_else(|| Baseline::new(&keys, &[]));
         let is_included = |entry: &Entry| {
             !Path::new(&entry.path)

@@ -62,6 +62,8 @@ struct UploadRequest<'a> {
     new_bytes: u64,
     /// Whether it has no chunk, and so needs no marker.
     fits_in_root: bool,
+    /// Present for a directory on disk.
+    directory: Option<&'a Path>,
 }
 
 impl From<PutMode> for PutOptions {
@@ -192,8 +194,6 @@ impl Vault {
     ) -> Result<CachedRecord, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         let mut file = self.state.lock_ledger(record_index)?;
-        let copy_id = self.derive_copy_id(name, source.directory.as_deref());
-        let baseline = self.state.load_baseline(copy_id).filter(|_| source.is_directory);
         let total_bytes = source.expected_bytes;
         let on_progress: ProgressCallback<'_> =
             if source.fits_in_root() { &|_| {} } else { on_progress };
@@ -206,10 +206,10 @@ impl Vault {
             content_kind,
             new_bytes,
             fits_in_root: source.fits_in_root(),
+            directory: source.directory.as_deref(),
         };
-        let (upload_secret, base) =
-            Box::pin(self.prepare_upload(preparation, baseline.as_ref(), &mut file, report_state))
-                .await?;
+        let (upload_secret, mut base) =
+            Box::pin(self.prepare_upload(preparation, &mut file, report_state)).await?;
         let (no_manifest, tree) = (Manifest::default(), base.latest.tree.clone());
         let manifest = tree.as_ref().map_or(&no_manifest, |tree| &tree.manifest);
         let loss_time_ms =
@@ -225,6 +225,8 @@ impl Vault {
         let new_salt = || Digest(*upload_secret.derive_secret("tiwa/2/salt", &()).expose_bytes());
         let keys =
             TreeKeys::derive(&self.seed, tree.as_ref().map_or_else(new_salt, |it| it.root.salt));
+        let (copy_id, baseline) =
+            (keys.derive_copy_id(source.directory.as_deref()), base.baseline.take());
         let owner_secret = tree.as_ref().and_then(|tree| tree.root.owner_secret.clone());
         let owner_secret =
             owner_secret.unwrap_or_else(|| upload_secret.derive_secret("tiwa/2/owner-secret", &()));
@@ -281,15 +283,6 @@ impl Vault {
             let _ = self.state.store_baseline(copy_id, &next_baseline);
         }
         Ok(record)
-    }
-
-    /// Identifies the copy of the record `name` in `directory`, or the one that is saved as a stream.
-    pub(super) fn derive_copy_id(&self, name: &str, directory: Option<&Path>) -> u64 {
-        let directory =
-            directory.map(|path| path.canonicalize().unwrap_or_else(|_| path.to_owned()));
-        let directory = directory.as_ref().map(|path| path.as_os_str().as_encoded_bytes());
-        Digest(*self.seed.derive_secret("tiwa/2/copy-id", &(name, directory)).expose_bytes())
-            .to_u64()
     }
 
     /// Writes `root` through an outage, unless one of its new chunks is missing before an attempt.
@@ -350,14 +343,13 @@ impl Vault {
     /// gets a permanent marker as the upload's base version.
     async fn prepare_upload(
         &self,
-        UploadRequest { name, mode, content_kind, new_bytes, fits_in_root }: UploadRequest<'_>,
-        baseline: Option<&Baseline>,
+        UploadRequest { name, mode, content_kind, new_bytes, fits_in_root, directory }: UploadRequest<'_>,
         file: &mut LedgerFile<'_>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<(Secret, UploadBase), VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         retry_on_conflict(file, |file| async move {
-            let mut base = self.check_upload(name, mode, content_kind, baseline).await?;
+            let mut base = self.check_upload(name, mode, content_kind, directory).await?;
             self.end_incomplete_upload(file, on_progress).await?;
             let mut upload_secret = file.ledger.begin_upload(&base.latest);
             if fits_in_root {

@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     future::pending,
     ops::ControlFlow::{Break, Continue},
+    path::Path,
     sync::Arc,
 };
 
@@ -27,6 +28,8 @@ pub struct UploadBase {
     pub latest: LatestVersion,
     /// Whether this device has not read its content, and has a baseline to merge it.
     pub needs_merge: bool,
+    /// That of the uploaded directory, if it is a known copy of this tree.
+    pub baseline: Option<Baseline>,
     /// The read that found it, unless the upload has since written a marker.
     pub write_base: Option<WriteBase>,
 }
@@ -80,36 +83,32 @@ impl LatestVersion {
 }
 
 impl Vault {
-    /// Fails before the first chunk is sent if the root could not be saved. With a `baseline`, the root
-    /// may replace a version of the same tree that this device has not read.
+    /// Fails before the first chunk is sent if the root could not be saved. If `directory`, or without one
+    /// the stream, has a baseline, the root may replace a version that this device has not read.
     pub(super) async fn check_upload(
         &self,
         name: &str,
         mode: PutMode,
         kind: ContentKind,
-        baseline: Option<&Baseline>,
+        directory: Option<&Path>,
     ) -> Result<UploadBase, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
         retry_on_conflict((), |()| async move {
             let (mut base, prefetched) = Box::pin(self.read_base_and_root(name, mode)).await?;
-            let existing = base.index.records.get(&record_index).and_then(CachedRecord::as_content);
-            let mut needs_merge = false;
-            if let Some(digest) = existing.map(|existing| existing.digest) {
-                // The digest is not known yet. Only a creation is assumed to repeat the same content.
-                let content_digest = Some(digest).filter(|_| mode == PutMode::Create);
-                let authorize = |WriteBase { index, is_confirmed, .. }: &WriteBase| {
-                    let intent = Intent { record_index, content_digest };
-                    self.authorize_write(index, intent, mode, Some(kind), *is_confirmed)
-                };
-                match authorize(&base) {
-                    Err(VaultError::UnseenVersion) if baseline.is_some() => {
-                        base.accept_content(record_index, digest);
-                        authorize(&base)?;
-                        needs_merge = true;
-                    }
-                    result => result?,
-                }
-            }
+            let cached = base.index.records.get(&record_index);
+            let digest = cached.and_then(CachedRecord::as_content).map(|existing| existing.digest);
+            let may_merge = kind.is_directory
+                && cached.and_then(CachedRecord::to_info).is_some_and(|it| it.is_directory);
+            // The digest is not known yet. Only a creation is assumed to repeat the same content.
+            let intent =
+                Intent { record_index, content_digest: digest.filter(|_| mode == PutMode::Create) };
+            let authorize = |WriteBase { index, is_confirmed, .. }: &WriteBase| {
+                self.authorize_write(index, intent, mode, Some(kind), *is_confirmed)
+            };
+            let needs_merge = match digest.map_or(Ok(()), |_| authorize(&base)) {
+                Err(VaultError::UnseenVersion) if may_merge => true,
+                result => result.map(|()| false)?,
+            };
             let (record, retries) =
                 (base.index.records.get(&record_index), PackRetries::UntilTimeout);
             let latest = match self
@@ -119,15 +118,16 @@ impl Vault {
                 Err(VaultError::Contention) => return Ok(Continue(())),
                 result => result?,
             };
-            let has_baseline =
-                latest.tree.as_ref().zip(baseline).is_some_and(|(tree, baseline)| {
-                    tree.root.is_directory
-                        && baseline.has_keys(&TreeKeys::derive(&self.seed, tree.root.salt))
-                });
-            if needs_merge && !has_baseline {
-                return Err(VaultError::UnseenVersion);
+            let baseline = latest.tree.as_ref().filter(|_| may_merge).and_then(|tree| {
+                let keys = TreeKeys::derive(&self.seed, tree.root.salt);
+                self.state.load_baseline(keys.derive_copy_id(directory))
+            });
+            if let Some(digest) = digest.filter(|_| needs_merge) {
+                baseline.as_ref().ok_or(VaultError::UnseenVersion)?;
+                base.accept_content(record_index, digest);
+                authorize(&base)?;
             }
-            Ok(Break(UploadBase { latest, needs_merge, write_base: Some(base) }))
+            Ok(Break(UploadBase { latest, needs_merge, baseline, write_base: Some(base) }))
         })
         .await
     }

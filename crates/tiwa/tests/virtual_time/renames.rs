@@ -111,3 +111,24 @@ fn release_keeps_its_postponed_deadline_through_an_interrupted_rename_and_fires_
         assert!(matches!(Box::pin(vault.rename(NEW_NAME, NAME)).await, Err(VaultError::Fired)));
     });
 }
+
+#[test]
+fn copies_of_a_renamed_directory_still_merge_and_update() {
+    run_scenario(12, 1, async |cluster| {
+        let (owner, laptop) = cluster.create_owner();
+        let directory = &save_photo(cluster, &laptop, 1).await;
+        let (desktop, copy) = (cluster.add_device(&owner), &cluster.root.path().join("copy"));
+        download_copy(&desktop, NAME, copy).await;
+        Box::pin(laptop.rename(NAME, NEW_NAME)).await.unwrap();
+        for (vault, directory, path) in [(&laptop, directory, "photo"), (&desktop, copy, "note")] {
+            write_file(directory, path, b"edited");
+            Box::pin(vault.put_path(NEW_NAME, directory, PutMode::Overwrite, &|_| {}))
+                .await
+                .unwrap();
+        }
+        let (_, content) = desktop.open_record(NEW_NAME).await.unwrap();
+        Box::pin(desktop.update_copy(&content, copy, Default::default(), &|_| {})).await.unwrap();
+        let expected = ["note", "photo"].map(|path| (path.to_owned(), b"edited".to_vec()));
+        assert!(read_files(copy) == Files::from(expected));
+    });
+}

@@ -3,6 +3,8 @@
 //! They derive from the seed and a salt in the root. Two records have different salts, so a recipient
 //! of both cannot tell from equal keys or boundaries that they have one owner.
 
+use std::path::Path;
+
 use fastcdc::v2020::{Normalization, cut_gear, select_masks};
 use tiwa_crypto::{
     aead::{AeadKey, NONCE_BYTES, TAG_BYTES},
@@ -66,8 +68,13 @@ impl TreeKeys {
         Secret::from_bytes(blake3::keyed_hash(self.blob_secret.expose_bytes(), content).into())
     }
 
-    pub fn derive_id(&self) -> Digest {
-        self.hash_value("tiwa/2/keys-id", &())
+    /// Identifies the record's copy in `directory`, or the one that is saved as a stream. A rename of the
+    /// record keeps it.
+    pub fn derive_copy_id(&self, directory: Option<&Path>) -> u64 {
+        let directory =
+            directory.map(|path| path.canonicalize().unwrap_or_else(|_| path.to_owned()));
+        let directory = directory.as_ref().map(|path| path.as_os_str().as_encoded_bytes());
+        self.hash_value("tiwa/2/copy-id", &directory).to_u64()
     }
 
     /// Hashes `value`, so that nobody without the seed can confirm a guess of it.

@@ -17,8 +17,6 @@ type EntryHashes = BTreeMap<u128, u128>;
 /// The entries that a local copy had when it was last saved or downloaded.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Baseline {
-    /// Identifies the [`TreeKeys`] of the hashes.
-    keys_id: Digest,
     /// Several while the outcome of a save is unknown.
     candidates: Vec<EntryHashes>,
 }
@@ -58,19 +56,13 @@ fn hash_entries(keys: &TreeKeys, entries: &[Entry]) -> EntryHashes {
 
 impl Baseline {
     pub fn new(keys: &TreeKeys, entries: &[Entry]) -> Self {
-        Self { keys_id: keys.derive_id(), candidates: vec![hash_entries(keys, entries)] }
-    }
-
-    pub fn has_keys(&self, keys: &TreeKeys) -> bool {
-        self.keys_id == keys.derive_id()
+        Self { candidates: vec![hash_entries(keys, entries)] }
     }
 
     /// Returns the baseline while a save of `next` may or may not have taken effect.
     pub fn add_candidate(mut self, next: &Self) -> Self {
-        if self.keys_id == next.keys_id {
-            self.candidates.retain(|candidate| !next.candidates.contains(candidate));
-            self.candidates.extend(next.candidates.iter().cloned());
-        }
+        self.candidates.retain(|candidate| !next.candidates.contains(candidate));
+        self.candidates.extend(next.candidates.iter().cloned());
         self
     }
 
@@ -91,7 +83,7 @@ impl Baseline {
             return None;
         }
         candidates.iter_mut().for_each(|candidate| candidate.extend(&included));
-        Some(Self { keys_id: self.keys_id, candidates })
+        Some(Self { candidates })
     }
 
     /// Takes each path from the side that has changed it. It fails if both have, differently.
