@@ -30,7 +30,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// While such a queue does not shrink, each sample lowers the rate to this share of it.
 const QUEUE_DECREASE_PERCENT: u64 = 85;
 /// Delay lowers the rate no further, since its cause may be other traffic or a busy CPU.
-const MIN_QUEUE_RATE_PERCENT: u64 = 50;
+const MIN_QUEUE_RATE_PERCENT: u64 = 35;
 /// The path's own round trip rises by this in each sample, so it follows a change of route.
 const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
 

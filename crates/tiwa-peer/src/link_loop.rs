@@ -415,12 +415,8 @@ impl LinkLoop {
         if now >= self.loss_sample_at {
             self.loss_sample_at = now + LOSS_SAMPLE_INTERVAL;
             for (&link_id, state) in &mut self.padded_links {
-                // A core link has few dummies to omit, and the directory replaces a late relay.
-                if state.purpose == LinkPurpose::Leaf {
-                    state.throttle.record_round_trip(
-                        self.endpoint.get_round_trip(link_id).unwrap_or_default(),
-                    );
-                }
+                let round_trip = self.endpoint.get_round_trip(link_id).unwrap_or_default();
+                state.throttle.record_round_trip(round_trip);
                 state
                     .throttle
                     .record_sample(self.endpoint.take_packet_counts(link_id).unwrap_or_default());

@@ -10,9 +10,10 @@ use super::{
 /// The rate falls only when it has been unchanged for this long.
 const MIN_HOLD_MS: u64 = 20_000;
 const V4_MIN_HOLD_MS: u64 = 60_000;
-/// A lowered ceiling rises by one step in this time, and falls no further before it. Much of a
-/// machine's traffic is not padding, and a rate far below the demand fills the queues.
-const CEILING_RECOVERY_MS: u64 = 30_000;
+/// A lowered ceiling falls no further for this long, in which the relays observe the new rate.
+const CEILING_HOLD_MS: u64 = 3_000;
+/// After that it rises by one step in this time, which lets the relays observe each step.
+const CEILING_STEP_MS: u64 = 5_000;
 /// Missed ticks lower the rate to the highest step that has at most this share of it.
 const MISSED_TICKS_PERCENT: u32 = 80;
 /// The load of saturated links was unknown, so their rate doubled, and rose by at least this much.
@@ -28,7 +29,8 @@ impl Directory {
         else {
             return max_rate;
         };
-        let step_count = self.log_time_ms().saturating_sub(lowered_ms) / CEILING_RECOVERY_MS;
+        let step_count =
+            self.log_time_ms().saturating_sub(lowered_ms + CEILING_HOLD_MS) / CEILING_STEP_MS;
         let higher_steps =
             LinkRate::iter_steps().filter(|step| step.cells_per_s() > link_rate.cells_per_s());
         let ceiling = std::iter::once(link_rate).chain(higher_steps).nth(step_count as usize);
@@ -80,7 +82,7 @@ impl Directory {
     fn is_ceiling_held(&self) -> bool {
         matches!(
             self.extensions.get_row(TableId::LinkRateCeiling, 0),
-            Some(&ExtensionRow::LinkRateCeiling { lowered_ms, .. }) if self.log_time_ms() < lowered_ms + CEILING_RECOVERY_MS
+            Some(&ExtensionRow::LinkRateCeiling { lowered_ms, .. }) if self.log_time_ms() < lowered_ms + CEILING_HOLD_MS
         )
     }
 

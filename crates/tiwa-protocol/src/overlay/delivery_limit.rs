@@ -76,8 +76,7 @@ impl DeliveryLimit {
         self.slots.truncate(SLOT_COUNT);
         let client_cells = self.slots.iter().map(|slot| slot.client_cells);
         let lossy_count = client_cells.clone().filter(|it| it.compute_loss() >= HEAVY_LOSS).count();
-        let cover_circuits = self.slots.iter().map(|slot| slot.cover_circuits);
-        let cover_loss = cover_circuits.fold(Outcomes::default(), Outcomes::combine).compute_loss();
+        let cover_loss = self.compute_cover_loss();
         if lossy_count == SLOT_COUNT && cover_loss >= HEAVY_COVER_LOSS {
             let delivered_cells: usize = client_cells.map(|cells| cells.delivered).sum();
             let limit = ((delivered_cells / SLOT_COUNT) as u64)
@@ -89,6 +88,17 @@ impl DeliveryLimit {
             let doubled = self.cells_per_s.map(|limit| 2 * limit);
             self.cells_per_s = doubled.filter(|&limit| limit < share_cells_per_s);
         }
+    }
+
+    /// Whether machines, and not the link rate, delay the network. Short messages go first on every
+    /// link, so a low rate does not make cover circuits late.
+    pub fn is_cover_lossy(&self) -> bool {
+        self.compute_cover_loss() >= HEAVY_COVER_LOSS
+    }
+
+    fn compute_cover_loss(&self) -> f64 {
+        let cover_circuits = self.slots.iter().map(|slot| slot.cover_circuits);
+        cover_circuits.fold(Outcomes::default(), Outcomes::combine).compute_loss()
     }
 
     /// Whether the clients' circuits have been lost or late for 2 s. A client can cause this.

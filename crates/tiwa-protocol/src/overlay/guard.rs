@@ -39,6 +39,11 @@ use crate::{
 const MIN_WINDOW_OCCUPANCY: Duration = Duration::from_secs(2);
 /// While the link rate can still rise, a backlog causes refusals only once it is this old.
 const SURGE_BACKLOG_DELAY: Duration = Duration::from_secs(3);
+/// While the link rate can rise and does not, the median guard is within its share. A guard that has
+/// taken over another's users may then borrow until its demand is this multiple of its own.
+const MAX_BORROWING_UTILIZATION: f64 = 2.5;
+/// An idle directory has an epoch every 3 s.
+const MAX_EPOCH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The state machine of a guard. It sees clients and entry relays, but no member and no record.
 pub struct Guard {
@@ -56,8 +61,10 @@ pub struct Guard {
     window: FairQueue<WaitingRequest>,
     hedge_control: HedgeControl,
     demand: DemandMeter,
-    /// Whether the network would carry this guard's recent demand at every guard.
-    is_demand_within_share: bool,
+    /// When the latest epoch arrived.
+    epoch_at: MonotonicTime,
+    /// Whether other guards probably use less than their shares.
+    may_borrow_shares: bool,
     delivery_limit: DeliveryLimit,
     messages: Vec<(LinkId, Vec<u8>)>,
     cover: GuardCover,
@@ -149,7 +156,8 @@ impl Guard {
             window: FairQueue::new(),
             hedge_control: HedgeControl::new(),
             demand: DemandMeter::default(),
-            is_demand_within_share: true,
+            epoch_at: MonotonicTime::default(),
+            may_borrow_shares: true,
             delivery_limit: DeliveryLimit::default(),
             messages: Vec::new(),
             cover: GuardCover::default(),
@@ -159,6 +167,7 @@ impl Guard {
 
     /// Applies a later epoch. Active clients get its changes at a tick.
     pub fn handle_directory(&mut self, directory: Arc<Directory>) {
+        self.epoch_at = self.now;
         let previous = std::mem::replace(&mut self.directory, directory);
         if previous.get_peers_hash() != self.directory.get_peers_hash() {
             self.share = None;
@@ -302,9 +311,17 @@ impl Guard {
         (self.has_entry_link() && self.demand.advance_slots(now)).then(|| {
             let share = self.share.get_or_insert_with(|| GuardShare::new(&self.directory));
             let link_rate = self.directory.link_rate();
-            self.is_demand_within_share =
-                self.demand.is_within_share(share.compute_cells_per_s(link_rate));
-            self.demand.select_link_rate(link_rate, share)
+            let can_rate_rise = now < self.epoch_at + MAX_EPOCH_INTERVAL
+                && link_rate.cells_per_s() < self.directory.get_link_rate_ceiling().cells_per_s();
+            let max_utilization = if can_rate_rise { MAX_BORROWING_UTILIZATION } else { 1.0 };
+            let utilization = self.demand.compute_utilization(share.compute_cells_per_s(link_rate));
+            self.may_borrow_shares = utilization <= max_utilization;
+            let demanded_rate = self.demand.select_link_rate(link_rate, share);
+            // A higher rate would add to the load of machines that are already late.
+            match self.delivery_limit.is_cover_lossy() {
+                true => demanded_rate.limit_to(link_rate),
+                false => demanded_rate,
+            }
         })
     }
 
@@ -331,7 +348,7 @@ impl Guard {
             (self.directory.link_rate(), self.hedge_control.get_base_round_trip());
         let burst = match self.admission.has_burst() {
             true if self.delivery_limit.get_cells_per_s().is_some() => Burst::None,
-            true if self.is_demand_within_share && !self.delivery_limit.is_slow() => {
+            true if self.may_borrow_shares && !self.delivery_limit.is_slow() => {
                 Burst::SeveralOperations
             }
             true => Burst::OneOperation,
@@ -536,7 +553,7 @@ impl Guard {
                 && let Some(client) = self.clients.get_mut(&link_id)
             {
                 client.credit.add_unused_cells(expected_cells - cell_count);
-                self.demand.record_outcome(link_id, false);
+                client.record_lost_circuit(self.now);
             }
             return;
         }
@@ -549,9 +566,6 @@ impl Guard {
             if payment.is_demand {
                 self.demand.add_cells(client_key.1, excess_cells);
             }
-            if reply_cells > 1 {
-                self.demand.record_outcome(client_key.1, true);
-            }
         }
     }
 
@@ -559,12 +573,6 @@ impl Guard {
         let Some((_, link_id)) = client_key else {
             return self.cover.handle_event(circuit_id, event);
         };
-        // A request that the guard itself cannot queue shows demand, and not loss.
-        if let AccessEvent::Overdue
-        | AccessEvent::Failed(FailureReason::NextHopUnreachable | FailureReason::Expired) = event
-        {
-            self.demand.record_outcome(link_id, false);
-        }
         if let Some(client) = self.clients.get_mut(&link_id) {
             client.record_event(&event, self.now);
             self.messages.push((link_id, encode(&AccessMessage::Event { circuit_id, event })));

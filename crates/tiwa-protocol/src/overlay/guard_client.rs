@@ -37,6 +37,8 @@ pub(super) struct GuardClient {
     batch: Option<OpenBatch>,
     /// The reports of overdue circuits that no batch has followed, and the time of the latest.
     overdue_reports: (usize, MonotonicTime),
+    /// The same for all lost circuits, overdue ones included.
+    lost_circuits: (usize, MonotonicTime),
     heartbeat_at: MonotonicTime,
 }
 
@@ -52,7 +54,8 @@ struct OpenBatch {
 pub(super) struct BatchDecision {
     /// The mean of the declared cells.
     pub declared_cells: f64,
-    /// Whether the batch can start an operation. Smaller ones are retries, hedges and commits.
+    /// Whether the batch can start an operation. Smaller ones are retries, hedges and commits, and so
+    /// are those that follow as many lost circuits.
     pub is_demand: bool,
     /// The error is the retry time.
     pub account: Result<Account, MonotonicTime>,
@@ -67,6 +70,7 @@ impl GuardClient {
             token_bucket: TokenBucket::default(),
             batch: None,
             overdue_reports: Default::default(),
+            lost_circuits: Default::default(),
             heartbeat_at: MonotonicTime::default(),
         }
     }
@@ -83,8 +87,10 @@ impl GuardClient {
         }
         let remaining_count = usize::from(size.circuit_count);
         let declared_cells = size.count_cells() as f64 / remaining_count as f64;
-        let decision =
-            BatchDecision { declared_cells, is_demand: remaining_count >= QUORUM, account };
+        let lost_count = count_recent(self.lost_circuits, now);
+        self.lost_circuits.0 = lost_count.saturating_sub(remaining_count);
+        let is_demand = remaining_count >= QUORUM && remaining_count > lost_count;
+        let decision = BatchDecision { declared_cells, is_demand, account };
         self.batch = Some(OpenBatch { remaining_count, decision, expires_at: now + BATCH_TIMEOUT });
     }
 
@@ -113,18 +119,26 @@ impl GuardClient {
     pub fn record_event(&mut self, event: &AccessEvent, now: MonotonicTime) {
         self.heartbeat_at = now + HEARTBEAT_INTERVAL;
         if *event == AccessEvent::Overdue {
-            self.overdue_reports = (self.count_overdue_reports(now) + 1, now);
+            self.overdue_reports = (count_recent(self.overdue_reports, now) + 1, now);
         } else {
             self.circuit_count -= 1;
         }
         if !matches!(event, AccessEvent::Refused { .. }) {
             self.credit.record_activity(now);
         }
+        if matches!(event, AccessEvent::Overdue | AccessEvent::Failed(_)) {
+            self.record_lost_circuit(now);
+        }
+    }
+
+    /// Notes a circuit that the client will probably repeat.
+    pub fn record_lost_circuit(&mut self, now: MonotonicTime) {
+        self.lost_circuits = (count_recent(self.lost_circuits, now) + 1, now);
     }
 
     /// Returns the recent reports of overdue circuits, and forgets up to `circuit_count` of them.
     pub fn take_overdue_reports(&mut self, circuit_count: usize, now: MonotonicTime) -> usize {
-        let report_count = self.count_overdue_reports(now);
+        let report_count = count_recent(self.overdue_reports, now);
         self.overdue_reports.0 = report_count.saturating_sub(circuit_count);
         report_count
     }
@@ -142,9 +156,8 @@ impl GuardClient {
     pub fn is_waiting(&self, now: MonotonicTime) -> bool {
         self.circuit_count > 0 || self.batch.as_ref().is_some_and(|batch| now < batch.expires_at)
     }
+}
 
-    fn count_overdue_reports(&self, now: MonotonicTime) -> usize {
-        let (report_count, reported_at) = self.overdue_reports;
-        if now < reported_at + MAX_HEDGE_DELAY { report_count } else { 0 }
-    }
+fn count_recent((count, latest_at): (usize, MonotonicTime), now: MonotonicTime) -> usize {
+    if now < latest_at + MAX_HEDGE_DELAY { count } else { 0 }
 }

@@ -63,11 +63,13 @@ fn missed_ticks_of_most_relays_lower_the_ceiling_until_it_recovers() {
         ([500; GUARD_COUNT], network.get_latest_epoch().iter_relays().count() / 2);
     assert_eq!(run_votes(network, &demands, 0, 2_000), 500);
     assert_eq!(run_votes(network, &demands, half, 5_000), 500);
-    assert_eq!(run_votes(network, &demands, half + 1, 5_000), 400);
+    assert_eq!(run_votes(network, &demands, half + 1, 2_000), 400);
     assert_eq!(network.get_latest_epoch().get_link_rate_ceiling().cells_per_s(), 400);
-    assert_eq!(run_votes(network, &[400; GUARD_COUNT], half + 1, 10_000), 400);
-    assert_eq!(run_votes(network, &demands, 0, 10_000), 400);
-    assert_eq!(run_votes(network, &demands, 0, 15_000), 500);
+    // The ceiling falls once in 3 s, and rises after 8 s and then every 5 s.
+    assert_eq!(run_votes(network, &demands, half + 1, 3_500), 300);
+    assert_eq!(run_votes(network, &demands, 0, 5_000), 300);
+    assert_eq!(run_votes(network, &demands, 0, 5_000), 400);
+    assert_eq!(run_votes(network, &demands, 0, 7_000), 500);
 }
 
 #[test]

@@ -47,6 +47,7 @@ mod overload;
 mod own_changes;
 mod owner;
 mod padded_links;
+mod queueing_machines;
 mod reclaiming;
 mod relay_core;
 mod relay_failures;
