@@ -66,13 +66,14 @@ impl DemandMeter {
         if now < self.slot_ends_at {
             return false;
         }
-        if now >= self.slot_ends_at + SLOT_DURATION {
-            // The requests that waited during this guard's pause arrive together, and are no surge.
-            self.pause_slot_count = MIN_SUSTAINED_SLOT_COUNT;
-            let history = SLOT_DURATION * SLOT_COUNT as u32;
-            self.slot_ends_at = self.slot_ends_at.max(MonotonicTime(now.0.saturating_sub(history)));
-        } else {
-            self.pause_slot_count = self.pause_slot_count.saturating_sub(1);
+        // The requests that waited during this guard's own pause arrive together, and are no surge.
+        let has_paused = !self.slots.is_empty() && now >= self.slot_ends_at + SLOT_DURATION;
+        self.pause_slot_count = match has_paused {
+            true => MIN_SUSTAINED_SLOT_COUNT + 1,
+            false => self.pause_slot_count.saturating_sub(1),
+        };
+        if self.slots.is_empty() || now >= self.slot_ends_at + SLOT_DURATION * SLOT_COUNT as u32 {
+            (self.slots, self.slot_ends_at) = (VecDeque::new(), now);
         }
         while now >= self.slot_ends_at {
             self.slot_ends_at = self.slot_ends_at + SLOT_DURATION;
