@@ -47,7 +47,7 @@ This was not measured by itself on real machines.
 |---|---|
 | Fewer cells in a frame | Not built. With jumbo packets it saves no packet |
 | **Skip whole frames** | Chosen. It lowers bytes and packets alike. A skipped tick sends no acknowledgement either, which would replace the frame's packet |
-| React to queueing delay | Only on leaf links, which are mostly dummies, and only down to half. A busy CPU also lengthens the round trip, and [that mistake](transport.md) once refused 71% of reads |
+| React to queueing delay | At first only on leaf links, which are mostly dummies, and only down to half; [now on all](feedback-loops.md). A busy CPU also lengthens the round trip, and [that mistake](transport.md) once refused 71% of reads |
 | Loss from the frames' own acknowledgements | Not built. They track only cells that are not dummies, so the rate would show real traffic |
 
 ## Cost
