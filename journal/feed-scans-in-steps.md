@@ -28,6 +28,7 @@ These are counted from the code, and not measured at full size.
 |---|---|---|
 | A guard builds a page: the union of 9 lists, and what each lacks | For each request of each recipient, on the storage thread. With 10,000 releases that is 180,000 insertions into sets | Once for each reply of a member |
 | Requests at a root feed's member, from 500 guards | 250 a second, each with a signature | 63: the interval grows with the guards, up to 8 s. An envelope appears up to 6 s later |
+| Envelopes that take longer than one interval to arrive | The guard asked all 9 members for all of them again, which made the members later still | It asks 3, of which 2 may be faulty |
 | A recipient checks a new envelope for a repeat | Against every open feed, up to 5,840 | Against the 192 of its step |
 
 Each recipient still downloads and tries every envelope, up to 13 MB for that storm, because the guard must not learn which one is its own.

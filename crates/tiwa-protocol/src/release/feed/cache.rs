@@ -10,7 +10,7 @@ use std::{
 use tiwa_crypto::{
     envelope::{Envelope, MAX_ENVELOPE_BYTES},
     hash::Digest,
-    vss::MemberIndex,
+    vss::{MemberIndex, SHARE_COUNT},
 };
 
 use super::{
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     directory::{Directory, PeerId, Role},
-    placement::ConfigurationId,
+    placement::{ConfigurationId, QUORUM},
     release::{ReleaseMessage, context::Outbox},
     time::MonotonicTime,
 };
@@ -32,6 +32,8 @@ const GUARDS_PER_REFRESH_STEP: usize = 128;
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(8);
 /// An attestation is served for this much longer than the interval, unless it is final.
 const REFRESH_MARGIN: Duration = Duration::from_secs(3);
+/// In one refresh. One of these members works, and asking all 9 would slow members that are late.
+const MAX_REQUESTS_PER_ENVELOPE: usize = SHARE_COUNT - QUORUM + 1;
 /// Beyond this, the least recently used feeds are dropped.
 const MAX_CACHE_BYTES: usize = 128 << 20;
 const FEED_OVERHEAD_BYTES: usize = 8192;
@@ -49,8 +51,8 @@ struct CachedFeed {
     configuration: Option<ConfigurationId>,
     members: BTreeMap<MemberIndex, MemberList>,
     envelopes: BTreeMap<Digest, Envelope>,
-    /// The envelopes that were requested since the last refresh.
-    requested: BTreeSet<Digest>,
+    /// How many members were asked for each envelope since the last refresh.
+    request_counts: BTreeMap<Digest, usize>,
     refresh_at: MonotonicTime,
     used_at: MonotonicTime,
     /// The last page, with the digest of its hashes. Many recipients ask between two refreshes.
@@ -164,9 +166,14 @@ impl FeedCache {
                 list.latest = Some(Snapshot { attestation, hash_count, expires_at });
                 let is_lagging = std::mem::take(&mut list.is_lagging);
                 sorted.retain(|hash| !cached.envelopes.contains_key(hash));
+                let max_count = if is_lagging { MAX_REQUESTS_PER_ENVELOPE } else { 1 };
+                let count_request = |&hash: &Digest| {
+                    let count = cached.request_counts.entry(hash).or_default();
+                    (*count < max_count).then(|| *count += 1).is_some()
+                };
                 let missing: Vec<_> = sorted
                     .into_iter()
-                    .filter(|&hash| cached.requested.insert(hash) || is_lagging)
+                    .filter(count_request)
                     .take(MAX_REQUESTED_ENVELOPES)
                     .collect();
                 if !missing.is_empty() {
@@ -233,7 +240,7 @@ impl CachedFeed {
             return false;
         }
         self.refresh_at = next_refresh_at;
-        self.requested.clear();
+        self.request_counts.clear();
         for member_index in MemberIndex::ALL {
             let list = self.members.entry(member_index).or_default();
             list.is_lagging = list.served.map_or(0, |served| served.hash_count) < list.hashes.len();

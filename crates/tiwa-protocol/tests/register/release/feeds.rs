@@ -58,6 +58,26 @@ fn recipients_that_poll_together_cost_feed_members_one_query() {
 }
 
 #[test]
+fn guard_asks_3_members_for_an_envelope_that_is_late() {
+    let mut network = Network::start(3);
+    let draft = network.set_release("notes", 1);
+    network.run_seconds(5);
+    let feed = FeedId::select(&network.directory, draft.policy.envelope_hash, 0);
+    let mut cursor = FeedCursor::default();
+    cursor.open_feeds_until(0);
+    network.message_filter = Box::new(|_, sent| !matches!(sent, ReleaseMessage::Envelopes(..)));
+    fetch_page(&mut network, &cursor, feed);
+    let requests = network
+        .sent_messages
+        .iter()
+        .filter(|(_, it)| matches!(it, ReleaseMessage::GetEnvelopes(..)));
+    // The guard waits for 5 s, in which it refreshes 3 times.
+    assert_eq!(requests.count(), 1 + 3 + 3);
+    network.message_filter = Box::new(|_, _| true);
+    assert_eq!(network.read_feeds(&mut cursor), [draft.envelope]);
+}
+
+#[test]
 fn past_day_is_read_once_and_stays_readable_from_genesis() {
     let mut network = Network::start_with_size(4, 12, 3);
     let (first, mut cursor) = (network.set_release("first", 1), FeedCursor::default());

@@ -7,6 +7,7 @@ mod lifecycle;
 mod machine;
 mod manual;
 mod monitoring_faults;
+mod old_network;
 mod peer_startup;
 mod recovery;
 mod tokens;
