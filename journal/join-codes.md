@@ -18,7 +18,7 @@ An invitation does not name its signer, because devices store invitations in a r
 
 ## Using a code once
 
-Clients hold every certified table, so this state is the cost. The sizes are computed for 4,000 peers and 400 joins an hour.
+Clients held every certified table when this was decided, so the state was the cost. A client's view now omits the tables of codes. The sizes are computed for 4,000 peers and 400 joins an hour.
 
 | Option | State | Assessment |
 |---|---|---|
@@ -45,8 +45,10 @@ A peer behind a router whose address changed kept announcing the old one, and it
 
 A peer whose random sample does not answer asks nobody else in that round. Otherwise a partition would send every peer to the authorities at once.
 A fixed address is never replaced: a machine with several addresses may send from another one than its group lists as stable. It warns only if the two have once been equal, or it is disconnected.
+Three random peers are enough for that warning. The first version asked the authorities, so 4,000 peers behind proxies that had started together would each have opened 13 connections to them in the same second.
 
-In virtual time a guard, a relay and a leaf each had the new address listed within the 60 s that the test allows, and kept its incarnation.
+In virtual time a guard, a relay and a leaf each had the new address listed within the 60 s that the test allows, and kept its incarnation. In one run on real sockets, behind a masquerading router,
+a peer announced the new address less than 14 s after the change, and kept its 186 seats.
 
 ## Not done
 

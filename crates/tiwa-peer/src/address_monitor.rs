@@ -1,7 +1,8 @@
 //! Keeps the announced address current, and reports one that is not this machine's.
 //!
-//! One random peer says from which IP address this peer's connections come. If that is unexpected,
-//! the authorities must confirm it, or one liar could route a guard's clients through its own machine.
+//! One random peer says from which IP address this peer's connections come. The authorities must
+//! confirm an unexpected one before it is announced, or one liar could route a guard's clients
+//! through its own machine.
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -28,12 +29,14 @@ const FIXED_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 const DISCONNECTION_THRESHOLD: Duration = Duration::from_secs(6);
 /// Between checks while that lasts.
 const DISCONNECTED_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// This many random peers must agree on an address that only causes a warning.
+const WARNING_SAMPLE_COUNT: usize = 3;
 
 pub(crate) struct AddressMonitor<'a> {
     context: &'a PeerContext,
     setting: AdvertisedAddress,
     address: Option<SocketAddr>,
-    /// The latest IP address that the authorities confirmed, or that a peer saw as expected.
+    /// The latest IP address that was confirmed, or that a peer saw as expected.
     source_ip: Option<IpAddr>,
     /// Whether connections have ever come from the advertised IP address. Those of a machine with
     /// several addresses never do.
@@ -78,8 +81,7 @@ impl<'a> AddressMonitor<'a> {
         let directory = self.context.view.borrow().directory.clone();
         let result = self.find_address(&directory).await;
         // A peer that cannot determine its address is most likely still at the listed one.
-        let listing = directory.find_known_peer(&self.context.identity_key.verifying_key());
-        let listed = listing.map(|(_, peer)| (peer.address.ip(), self.setting.get_port()).into());
+        let listed = self.find_listed_address(&directory);
         if let Some(address) = result.clone().ok().or(self.address).or(listed) {
             self.announce_address(address).await;
         }
@@ -135,23 +137,41 @@ impl<'a> AddressMonitor<'a> {
         }
     }
 
+    fn find_listed_address(&self, directory: &Directory) -> Option<SocketAddr> {
+        let (_, peer) = directory.find_known_peer(&self.context.identity_key.verifying_key())?;
+        Some((peer.address.ip(), self.setting.get_port()).into())
+    }
+
     async fn update_source_ip(&mut self, directory: &Directory) {
         let (connector, own_key) =
             (&self.context.connector, self.context.identity_key.verifying_key());
-        let sample = (directory.iter_peers().map(|(_, peer)| peer))
-            .filter(|peer| peer.status == PeerStatus::Active && peer.identity_key != own_key)
-            .choose(&mut rand::rng());
-        if let Some(expected_ip) = self.source_ip.or(self.address.map(|it| it.ip().to_canonical()))
-            && let Some(peer) = sample
-        {
-            match fetch_source_ip(connector, peer.address, peer.identity_key).await {
-                Some(ip) if ip == expected_ip => return self.source_ip = Some(ip),
-                Some(_) => {}
-                // In a mass failure, this keeps all peers from turning to the authorities.
-                None => return,
+        let ask_random_peer = async || {
+            let peer = (directory.iter_peers().map(|(_, peer)| peer))
+                .filter(|peer| peer.status == PeerStatus::Active && peer.identity_key != own_key)
+                .choose(&mut rand::rng())?;
+            fetch_source_ip(connector, peer.address, peer.identity_key).await
+        };
+        let address = self.address.or(self.find_listed_address(directory));
+        let expected_ip = self.source_ip.or(address.map(|it| it.ip().to_canonical()));
+        let observed_ip = ask_random_peer().await;
+        let confirmed_ip = match (observed_ip, &self.setting) {
+            (Some(_), _) if observed_ip == expected_ip => observed_ip,
+            // In a mass failure, this keeps all peers from turning to the authorities.
+            (None, _) if self.source_ip.is_some() => None,
+            (_, AdvertisedAddress::Detected(_)) => {
+                confirm_source_ip(connector, directory, own_key).await
             }
-        }
-        self.source_ip = confirm_source_ip(connector, directory, own_key).await.or(self.source_ip);
+            _ => {
+                let mut agreed_ip = observed_ip;
+                for _ in 1..WARNING_SAMPLE_COUNT {
+                    if agreed_ip.is_some() && ask_random_peer().await != agreed_ip {
+                        agreed_ip = None;
+                    }
+                }
+                agreed_ip
+            }
+        };
+        self.source_ip = confirmed_ip.or(self.source_ip);
     }
 
     fn publish_fault(&self, fault: Option<String>) {

@@ -19,7 +19,7 @@ use super::{
 
 /// A code does not name its signer, so an invalid one costs one verification for each key.
 pub const MAX_DELEGATES_PER_GROUP: usize = 8;
-/// Every client stores the rows. A group's key and its delegates have this many each, so that a
+/// Every peer stores the rows. A group's key and its delegates have this many each, so that a
 /// stolen delegate key cannot use up those of the group.
 const MAX_REVOKED_CODES: usize = 4096;
 

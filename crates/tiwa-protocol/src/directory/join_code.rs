@@ -107,7 +107,7 @@ impl JoinCode {
     }
 }
 
-/// Every client stores one ID for each peer, so it has only 32 bits. A collision within a group
+/// The directory stores one ID for each peer, so it has only 32 bits. A collision within a group
 /// makes a new code count as used.
 fn compute_code_id(code_key: &VerifyingKey) -> CodeId {
     CodeId(hash_value(CODE_KEY_DOMAIN, code_key).to_u64() >> 32)

@@ -44,6 +44,26 @@ fn set_up_service(volunteer: &mut Machine, code: &Value) -> Value {
     status
 }
 
+/// Returns an empty text until `address` answers.
+fn scrape_metrics(address: &str) -> String {
+    let response = TcpStream::connect(address).and_then(|mut stream| {
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        std::io::read_to_string(stream)
+    });
+    response.unwrap_or_default()
+}
+
+fn assert_peer_exports_the_metrics_of_its_alerts(address: &str) {
+    let rules = include_str!("../../../../../packaging/prometheus/tiwa-alerts.yml");
+    let words = rules.split_once("name: tiwa-peer").unwrap().1.split_whitespace();
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("tiwa_")));
+    assert!(names.len() > 5);
+    wait_until(|| {
+        let text = scrape_metrics(address);
+        names.iter().all(|name| text.contains(&format!("\n{name} ")))
+    });
+}
+
 fn assert_monitor_serves_metrics(partners: &Partners) {
     let status = partners.get_status();
     assert_eq!((&status["record_percent"], &status["disk_percent"]), (&json!(0), &json!(0)));
@@ -51,14 +71,7 @@ fn assert_monitor_serves_metrics(partners: &Partners) {
     partners.coordinator.send_file("network.toml", &machine, "network.toml");
     let mut command = machine.follow_guide("tiwa network monitor");
     machine.start_peer_command(command.args(["--interval", "1", "--listen", &machine.name]));
-    let scrape_metrics = || {
-        let mut stream = TcpStream::connect(&machine.name)?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-        std::io::read_to_string(stream)
-    };
-    wait_until(|| {
-        scrape_metrics().is_ok_and(|text| text.contains("\ntiwa_network_disk_fill_ratio 0\n"))
-    });
+    wait_until(|| scrape_metrics(&machine.name).contains("\ntiwa_network_disk_fill_ratio 0\n"));
     machine.stop_peer();
 }
 
@@ -85,7 +98,7 @@ fn volunteers_join_with_the_codes_of_a_delegate() {
     let codes = delegate.follow_guide("tiwa group join-codes").expect_json(0)["codes"].clone();
     assert_eq!(codes.as_array().unwrap().len(), 50);
 
-    let addresses = allocate_loopback_addresses(3).unwrap();
+    let addresses = allocate_loopback_addresses(4).unwrap();
     let [mut first, mut second, third] =
         [0, 1, 2].map(|index| Machine::new(addresses[index].listen));
     let status = set_up_service(&mut first, &codes[0]);
@@ -93,10 +106,18 @@ fn volunteers_join_with_the_codes_of_a_delegate() {
     assert_eq!(status["advertised_address"], first.name);
     assert!(!partners.get_status()["relays"].as_array().unwrap().contains(&status["peer_id"]));
     // Without systemd, the command runs the peer itself.
-    second.start_peer_command(&mut build_setup(&second, &codes[1], "localhost"));
+    let (mut setup, metrics_address) =
+        (build_setup(&second, &codes[1], "localhost"), addresses[3].listen.to_string());
+    second.start_peer_command(setup.args([
+        "--metrics",
+        &metrics_address,
+        "--max-monthly-traffic",
+        "900TB",
+    ]));
     wait_until(|| second.get_path("peer.status").exists());
     let status = second.follow_guide("tiwa peer status --wait").expect_json(0);
     assert_eq!(status["advertised_address"], second.name);
+    assert_peer_exports_the_metrics_of_its_alerts(&metrics_address);
     assert_eq!(build_setup(&second, &codes[1], "auto").expect_json(0)["pid"], status["pid"]);
     let peers = administrator.follow_guide("tiwa group peers").expect_json(0)["peers"].clone();
     assert_eq!(
