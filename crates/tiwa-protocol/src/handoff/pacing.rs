@@ -27,6 +27,10 @@ const SINGLE_GAP_INTERVAL: Duration = Duration::from_secs(10);
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Faulty members can inflate the backlog by requesting handoffs.
 const MAX_DELAY: Duration = Duration::from_secs(300);
+/// The same for a missed write among over [`MAX_PEERS_WITH_URGENT_GAPS`] peers. A partition of a minute
+/// leaves one in half of the shards, and all that reach the limit start together.
+const MAX_GAP_DELAY: Duration = Duration::from_secs(1800);
+const MAX_PEERS_WITH_URGENT_GAPS: usize = 256;
 
 /// The handoffs that may start each second. It follows the peers that share their cost.
 struct Rate {
@@ -52,6 +56,8 @@ enum Priority {
     Repair(usize),
     /// Every share is reachable, and the shard keeps its quorum if one more member fails.
     Rebalance(usize),
+    /// All members serve, and two have missed a write, which still has the quorum that saved it.
+    DoubleGap,
     /// All members serve, and only one has missed a write.
     SingleGap,
 }
@@ -90,13 +96,15 @@ impl Backlog {
                         peer_count as f64 / SHARE_COUNT as f64 / REPAIR_RATE.max_per_s
                     }
                     Priority::Repair(_) => REPAIR_RATE.compute_interval_s(peer_count),
-                    Priority::Rebalance(_) => {
+                    Priority::Rebalance(_) | Priority::DoubleGap => {
                         factor * REBALANCE_RATE.compute_interval_s(peer_count)
                     }
                     Priority::SingleGap => factor * SINGLE_GAP_INTERVAL.as_secs_f64(),
                 }
         });
-        Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION).min(MAX_DELAY)
+        let is_gap = priority >= Priority::DoubleGap && peer_count > MAX_PEERS_WITH_URGENT_GAPS;
+        let max_delay = if is_gap { MAX_GAP_DELAY } else { MAX_DELAY };
+        Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION).min(max_delay)
     }
 }
 
@@ -146,6 +154,13 @@ impl Shard {
         let priority = match serving_seats.count() {
             SHARE_COUNT if gap_count == 1 && self.target.seats == self.active.seats => {
                 Priority::SingleGap
+            }
+            SHARE_COUNT
+                if gap_count == 2
+                    && self.target.seats == self.active.seats
+                    && context.directory.get_candidates().len() > MAX_PEERS_WITH_URGENT_GAPS =>
+            {
+                Priority::DoubleGap
             }
             count if count > QUORUM && self.live_member_count == SHARE_COUNT && gap_count == 0 => {
                 Priority::Rebalance(count)
@@ -202,6 +217,15 @@ mod tests {
             let backlog = Backlog { counts: [(priority, 5)].into(), is_congested };
             assert_eq!(backlog.compute_delay(priority, 1.0, 360).as_secs(), expected_s);
         }
+    }
+
+    #[test]
+    fn writes_missed_in_a_partition_are_repaired_at_the_rebalancing_rate_and_after_any_departure() {
+        // Each kind is a quarter of a peer's 190 shards.
+        let backlog = build_backlog([(Repair(8), 1), (DoubleGap, 48), (SingleGap, 48)]);
+        let delays_s = [(Repair(8), 1.0), (DoubleGap, 0.5), (DoubleGap, 1.0), (SingleGap, 1.0)]
+            .map(|(priority, fraction)| backlog.compute_delay(priority, fraction, 3100).as_secs());
+        assert_eq!(delays_s, [0, 209, 418, 896]);
     }
 
     /// A release must fire within 10 minutes, of which the grace period takes 2.
