@@ -18,6 +18,8 @@ use crate::{Version, stopwatch::Stopwatch};
 
 /// Most small files that are prepared together, and are in memory.
 const MAX_GROUP_SIZE: usize = 256;
+/// Fewer new names are each read, instead of the catalog.
+const MIN_UNREAD_COUNT: usize = 8;
 
 /// Gets the index of one of the paths, and the result of its save.
 pub type ResultCallback<'a> = &'a mut (dyn FnMut(usize, Result<RecordInfo, VaultError>) + Send);
@@ -86,7 +88,6 @@ impl Vault {
         window: &mut CallWindow,
         on_result: ResultCallback<'_>,
     ) -> Result<bool, VaultError> {
-        let age = Some(Stopwatch::start());
         let names = Vec::from_iter(files.iter().map(|(_, name, _)| name.as_str()));
         let new_names = self.add_new_names(&names, window).await?;
         let new_files = files.iter().filter(|(_, name, _)| new_names.contains(name.as_str()));
@@ -99,14 +100,21 @@ impl Vault {
         let new_names = &new_names;
         let calls = files.iter().map(|(path_index, name, content)| {
             Box::pin(async move {
+                // The write's precondition fails if the name has got a version since.
                 let base = (new_names.contains(name.as_str())).then(|| WriteBase {
                     index: index.clone(),
                     is_confirmed: true,
-                    age,
+                    age: Some(Stopwatch::start()),
                 });
-                let result = self
-                    .apply_change(name, Change::Inline(content), options.mode, base, &mut None)
-                    .await;
+                let save_content = async |base| {
+                    self.apply_change(name, Change::Inline(content), options.mode, base, &mut None)
+                        .await
+                };
+                let result = match Box::pin(save_content(base)).await {
+                    // A removed name can have a fired record, whose successor only a read finds.
+                    Err(VaultError::Fired) => Box::pin(save_content(None)).await,
+                    result => result,
+                };
                 (
                     *path_index,
                     result.map(|record| record.to_info().expect("the saved version has content")),
@@ -127,8 +135,7 @@ impl Vault {
         Ok(is_continued)
     }
 
-    /// Saves a catalog entry for each of `names` that a quorum confirms to have no content, and returns
-    /// those names.
+    /// Saves a catalog entry for each of `names` that has no content, and returns those names.
     async fn add_new_names<'a>(
         &self,
         names: &[&'a str],
@@ -136,20 +143,40 @@ impl Vault {
     ) -> Result<BTreeSet<&'a str>, VaultError> {
         // The generations must be those of the latest directory.
         self.client.connect().await?;
-        let index = &self.state.load_index()?;
+        let mut index = self.state.load_index()?;
         let mut candidates =
             Vec::from_iter(names.iter().map(|&it| (it, derive_record_index(&self.seed, it))));
         candidates
             .retain(|(_, key)| index.records.get(key).and_then(CachedRecord::as_content).is_none());
-        let reader = &self.queue_downloads();
-        let calls = candidates.into_iter().map(|(name, record_index)| {
+        let mut listed_names = None;
+        if candidates.len() >= MIN_UNREAD_COUNT
+            && self.network().list_data_losses().is_empty()
+            && let Ok(refreshed) = Box::pin(self.refresh_changed_pages()).await
+            && !refreshed.has_lost_entries()
+        {
+            (listed_names, index) = (Some(refreshed.list_catalog_names()), refreshed);
+        }
+        let (index, listed_names, reader) = (&index, &listed_names, &self.queue_downloads());
+        let get_absence = |record_index| {
+            Version::start_generation(self.get_generation(&self.derive_keys(record_index)))
+        };
+        // A name that a complete catalog lacks was never saved, or is removed.
+        let (unlisted, others): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|(name, key)| {
+                listed_names.as_ref().is_some_and(|names| !names.contains(*name))
+                    && !index.records.contains_key(key)
+            });
+        let calls = others.into_iter().map(|(name, record_index)| {
             Box::pin(async move {
-                let absence =
-                    Version::start_generation(self.get_generation(&self.derive_keys(record_index)));
+                let absence = get_absence(record_index);
                 (name, absence, reader.read_latest_version(index, record_index).await)
             })
         });
-        let (mut new_names, mut entries, mut records) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let build_entry =
+            |&(name, key): &(&str, u64)| CatalogEntry::new(name, Some(get_absence(key)));
+        let (mut entries, mut records) =
+            (Vec::from_iter(unlisted.iter().map(build_entry)), Vec::new());
+        let mut new_names = BTreeSet::from_iter(unlisted.into_iter().map(|(name, _)| name));
         let add_read = |(name, absence, result): (_, _, Result<Option<(u64, CachedRecord)>, _>)| {
             // The save of that name reads it again, and reports the error.
             let latest = match result {
