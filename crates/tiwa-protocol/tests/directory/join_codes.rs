@@ -65,7 +65,12 @@ impl Log {
         key: &SigningKey,
     ) -> Result<(), EntryError> {
         let entry = Entry::Statement(Statement::sign(&self.directory, kind, key));
-        self.directory.validate_entry(&entry).map(|()| self.apply_entry(entry))
+        self.directory.validate_entry(&entry)?;
+        let is_new = self.directory.find_known_peer(&key.verifying_key()).is_none();
+        // The fixture signs activations with the key of each peer ID.
+        self.fixture.peer_keys.extend(is_new.then(|| key.clone()));
+        self.apply_entry(entry);
+        Ok(())
     }
 
     fn announce_peer(&mut self, ticket: JoinTicket, key: &SigningKey) -> Result<(), EntryError> {
@@ -89,7 +94,7 @@ impl Log {
 }
 
 #[test]
-fn code_admits_one_undesignated_peer_and_its_ticket_no_other() {
+fn code_admits_one_undesignated_leaf_and_its_ticket_no_other() {
     let mut log = Log::new(100);
     let (code, key, thief_key) = (log.generate_code(), log.generate_key(), log.generate_key());
     let ticket = code.sign_ticket(&key.verifying_key());
@@ -99,6 +104,9 @@ fn code_admits_one_undesignated_peer_and_its_ticket_no_other() {
     assert_eq!((peer.group, log.directory.is_designated(peer_id)), (GROUP, false));
     assert_eq!(log.directory.get_join_code_id(peer_id), Some(code.compute_id()));
     assert_eq!(log.add_peer(&code).err(), Some(EntryError::UsedJoinCode));
+    log.directory = log.fixture.apply_until_settled(&log.directory, &[]);
+    let (_, peer) = log.directory.find_peer(&key.verifying_key()).unwrap();
+    assert!(peer.role == Role::Storage && log.directory.iter_relays().all(|(id, _)| id != peer_id));
     log.remove_peer(&key);
     assert_eq!(log.add_peer(&code).err(), Some(EntryError::UsedJoinCode));
     log.announce_peer(ticket, &key).unwrap();

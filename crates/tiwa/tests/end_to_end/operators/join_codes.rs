@@ -104,7 +104,7 @@ fn volunteers_join_with_the_codes_of_a_delegate() {
     let status = set_up_service(&mut first, &codes[0]);
     assert_eq!((&status["state"], &status["role"]), (&json!("running"), &json!("storage")));
     assert_eq!(status["advertised_address"], first.name);
-    assert!(!partners.get_status()["relays"].as_array().unwrap().contains(&status["peer_id"]));
+    wait_until(|| first.follow_guide("tiwa peer status --wait").expect_json(0)["seat_count"] != 0);
     // Without systemd, the command runs the peer itself.
     let (mut setup, metrics_address) =
         (build_setup(&second, &codes[1], "localhost"), addresses[3].listen.to_string());
