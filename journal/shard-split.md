@@ -76,7 +76,7 @@ A split can still end with unconfirmed records, which rules 4, 5 and 7 must then
 - Append `TableId::Splits`, keyed by the high child, with its first configuration number. Only peers need it, but extension tables are public, so pack it in `view/extension_rows.rs`. `get_shard_modulus(id)` starts at the modulus under which `id.shard` was formed, and doubles it while the row of `id.shard + modulus` has a number of at most `id.number`.
 - Append `Entry::Split(Activation)`, signed in a domain of its own over the proposal and both children's manifest hashes. `validate_activation` is shared. It calls `set_shard` and inserts an `ActivationRecord` twice. In `node/pool.rs` it has the parent's subject.
 - Add `iter_shards`, and use it for each `0..shard_count()`: `view/committees.rs`, `cluster/pending_changes.rs`, `operator/{health,capacity,proposal}.rs` and the lab. `handoff/host.rs` has two `< shard_count()` checks, which become `has_shard`.
-- The high child's members are not its top ranks, so the view needs an exception that lists them, until the joins end. Pace the splits, or a client downloads one for half of all shards.
+- The high child's members are not its top ranks, so no skip mask describes them, and the view has an exception that lists all 9 until the joins end. Pace the splits, or a client downloads one for half of all shards.
 
 **2. The handoff** (`handoff/split.rs`, new; about 200 lines).
 - `Shard`'s causes get "the shard is unsplit and clean", at the priority of a join. Admit no join in that handoff. Start it only if the shard's index is within a window above the count of finished splits, which paces step 1's exceptions.
@@ -89,7 +89,7 @@ A split can still end with unconfirmed records, which rules 4, 5 and 7 must then
 - When a peer sees that shard `s` has split after a configuration that it holds, it *forks* that configuration: it copies the high child's rows and the metadata rows to `(s + m, number)`, syncs, and reduces its own to the rest with `retain_records`. `copy_foreign_configuration` has the copy. Do it in `ShardHost::handle_directory`, once for each missed doubling, and only after the sealed reads have ended.
   Rule 7 then holds with no change in `retirement.rs`: each child asks its own members, and erases its own rows. A replica's rows fork in the same way.
 - Signed values keep the parent's ID. So `get_configuration_id(number)` stays the key in the store, and `Directory::find_ancestor(shard, number)` gives the ID in seals, dealings, `Dependency` tags and certificates (rule 5). The comparisons are in `durable.rs` (`RecordScan`), `dealer.rs`, `late_signer.rs`, `salvage.rs` and `release/evidence.rs`.
-- Until the fork, the low child's retirement must not erase the parent, and the high child's `Prepare` must trigger the fork early.
+- Until the fork, the low child's retirement must not erase the parent, and the high child's `Prepare` must trigger the fork early. That first ends the parent's sealed reads, or moved records would read as absent.
 - Move the fragment ledger's entries with their records, or erasing the low child deletes the high child's pieces.
 
 **4. Reads and clients** (about 40 lines).
