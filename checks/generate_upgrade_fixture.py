@@ -7,12 +7,15 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import socket
+import sqlite3
 import subprocess
 import tarfile
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -24,6 +27,9 @@ CHUNK_BYTES = 512 << 10
 TIMEOUT_S = 300
 # The time that members get to erase the previous configuration after a handoff.
 ERASURE_DELAY_S = 20
+# Members sign a handoff within this time, also if 2 of them are paused.
+SIGNING_DELAY_S = 5
+STALLING_AUTHORITY_COUNT = 5
 # Starts like a root, so it is chunked although it is small.
 ROOT_LIKE_CONTENT = b"\0tiwa/structured-content\0\x01"
 
@@ -62,13 +68,23 @@ class Machine:
             raise RuntimeError(f"`tiwa {arguments}` failed: {process.stdout}{process.stderr}")
         return json.loads(process.stdout)
 
+    def read_status(self) -> Any:
+        return json.loads((self.directory / "peer.status").read_text())
 
-def wait_until(condition: Callable[[], bool]) -> None:
+    def list_stored_configurations(self) -> set[tuple[int, int]]:
+        """Returns the shard and number of each, from a copy of a stopped peer's store."""
+        with tempfile.TemporaryDirectory() as directory:
+            shutil.copytree(self.directory / "data/store", directory, dirs_exist_ok=True)
+            with closing(sqlite3.connect(Path(directory) / "store.sqlite")) as database:
+                return {(key[0], key[1]) for (key,) in database.execute("SELECT key FROM records")}
+
+
+def wait_until(condition: Callable[[], bool], interval_s: float = 1) -> None:
     deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"the condition was false for {TIMEOUT_S} s")
-        time.sleep(1)
+        time.sleep(interval_s)
 
 
 class Network:
@@ -187,6 +203,29 @@ class Network:
         self.coordinator.run_command("network status --wait")
         time.sleep(ERASURE_DELAY_S)
         self.coordinator.run_command("network refresh")
+
+    def interrupt_handoffs(self) -> None:
+        """Restarts a member, stalls the directory during its handoffs, and kills every peer."""
+        *members, restarted = self.list_storage_peers()
+        guards = [peer for peer in self.processes if peer not in [*members, restarted]]
+        authorities = [peer for peer in guards + members if peer.read_status()["is_authority"]]
+        self.processes[restarted].kill()
+        self.processes[restarted].wait(TIMEOUT_S)
+        self.start_peer(restarted)
+        wait_until(lambda: not all(peer.read_status()["is_serving"] for peer in members), 0.005)
+        for peer in authorities[:STALLING_AUTHORITY_COUNT]:
+            self.processes[peer].send_signal(signal.SIGSTOP)
+        time.sleep(SIGNING_DELAY_S)
+        for process in self.processes.values():
+            process.kill()
+            process.wait(TIMEOUT_S)
+        witness = members[-1]
+        shards = witness.read_status()["shards"]
+        successors = {(shard["shard"], shard["configuration_number"] + 1) for shard in shards}
+        unfinished = successors & witness.list_stored_configurations()
+        if not unfinished:
+            raise RuntimeError("every handoff ended before the stall; run the script again")
+        print(f"{len(unfinished)} of {len(shards)} shards have an unfinished handoff")
 
 
 class Owner:
@@ -316,6 +355,9 @@ def main() -> None:
     parser.add_argument("executable", type=Path, help="the released tiwa binary")
     parser.add_argument("output_path", type=Path, help="the .tar.xz archive to write")
     parser.add_argument("first_port", type=int, help="the first of the peers' 14 ports")
+    parser.add_argument(
+        "--interrupt-handoffs", action="store_true", help="kill the peers during handoffs"
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         root = Path(directory)
@@ -331,6 +373,8 @@ def main() -> None:
                 "has_release_indexes": True,
                 **network.describe_peers(),
             }
+            if arguments.interrupt_handoffs:
+                network.interrupt_handoffs()
         finally:
             network.stop_peers()
         (root / "manifest.json").write_text(json.dumps(manifest, indent=1))

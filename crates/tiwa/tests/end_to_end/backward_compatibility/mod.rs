@@ -18,8 +18,9 @@ use crate::command_line::{
     support::CommandAssertions,
 };
 
-/// One for each released commit.
-const ARCHIVE_NAMES: [&str; 3] = ["9adaa6b.tar.xz", "2af9775.tar.xz", "0c7fafb.tar.xz"];
+/// One for each released commit, and one whose peers were killed during handoffs.
+const ARCHIVE_NAMES: [&str; 4] =
+    ["9adaa6b.tar.xz", "2af9775.tar.xz", "0c7fafb.tar.xz", "0c7fafb-handoffs.tar.xz"];
 /// P4's limit.
 const FIRING_TIMEOUT: Duration = Duration::from_secs(600);
 const INBOX_POLL_INTERVAL: Duration = Duration::from_secs(5);
