@@ -203,7 +203,7 @@ impl Cluster {
     }
 
     /// Waits until the peers have handed off their seats and exited, and deletes their files.
-    async fn remove_peers(&mut self, indexes: &[usize]) {
+    pub async fn remove_peers(&mut self, indexes: &[usize]) {
         let iter_processes = || indexes.iter().flat_map(|&index| &self.peers[index].process);
         iter_processes().for_each(|process| process.leave.notify_one());
         self.wait_until("the peers leave", || iter_processes().all(|it| it.task.is_finished()))

@@ -92,13 +92,8 @@ async fn create_and_remove_names(devices: [&Vault; 2], round: usize) {
     }
 }
 
-/// Each round creates and deletes `records_per_round` in one shard, and then replaces every peer.
-async fn run_rounds(
-    cluster: &mut Cluster,
-    round_count: usize,
-    records_per_round: usize,
-) -> Vec<Usage> {
-    // The quota also limits the rate of joins.
+/// A quota also limits the rate of joins.
+async fn raise_quotas(cluster: &mut Cluster) {
     for index in 0..cluster.group_keys.len() {
         let decision = cluster.decide_change(|directory| {
             let group = Group { quota: 100_000, ..directory.groups()[index].clone() };
@@ -106,6 +101,15 @@ async fn run_rounds(
         });
         decision.await;
     }
+}
+
+/// Each round creates and deletes `records_per_round` in one shard, and then replaces every peer.
+async fn run_rounds(
+    cluster: &mut Cluster,
+    round_count: usize,
+    records_per_round: usize,
+) -> Vec<Usage> {
+    raise_quotas(cluster).await;
     let (owner, vault) = cluster.create_owner();
     for name in LIVE_NAMES {
         save_text(&vault, name, name).await;
@@ -184,6 +188,31 @@ fn resources_stay_flat_while_every_peer_is_replaced_50_times() {
                 .map(|rounds| rounds.iter().map(|usage| list_values(usage)[index]).sum::<u64>());
             assert!(late <= early * 11 / 10, "field {index} grew from {early} to {late}");
         }
+    });
+}
+
+#[test]
+#[ignore = "takes about half an hour"]
+fn memory_of_lasting_peers_stays_flat_while_400_others_join_and_depart() {
+    run_scenario(12, 4, async |cluster| {
+        raise_quotas(cluster).await;
+        let (_, vault) = cluster.create_owner();
+        let mut resident_sizes = Vec::new();
+        for round in 0..100 {
+            let visitors = [0, 1, 2, 3].map(|group| cluster.add_peer(GroupId(group), None));
+            let is_listed = |&index: &usize| cluster.get_status(index).peer_id.is_some();
+            cluster.wait_until("the peers join", || visitors.iter().all(is_listed)).await;
+            cluster.wait_until_settled().await;
+            for name in LIVE_NAMES {
+                save_text(&vault, name, &round.to_string()).await;
+            }
+            cluster.remove_peers(&visitors).await;
+            let usage = measure_usage(cluster).await;
+            println!("round {round}: {usage:?}");
+            resident_sizes.push(usage.resident_bytes);
+        }
+        let [early, late] = [50..60, 90..100].map(|it| resident_sizes[it].iter().sum::<u64>());
+        assert!(late <= early * 102 / 100, "the memory grew from {early} to {late}");
     });
 }
 
