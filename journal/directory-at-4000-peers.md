@@ -133,7 +133,8 @@ Returning relays at first found seated machines in their places as standbys, and
 This is computed, for 2,000 writes a second, and is not in the simulation. After a minute, about 17,000 shards have a write that two returned members missed, and as many one that a single member missed.
 The first kind counted as repairs, so they would start at 150 a second for 2 minutes. Over half of the second kind would then reach the limit of 5 minutes, and start together.
 
-Both now start at 35 to 39 a second, and take 15 minutes. A departure still repairs its shards at once. The cost is that those records have 7 or 8 shares for that long, and so has a whole shard whose member lacks all its shares.
+Both now start at 35 to 39 a second, and take 15 minutes. A departure still repairs its shards at once. The cost is that those records have 8 shares for that long, and so has a whole shard whose member lacks all its shares.
+The first kind keeps its limit of 5 minutes, at which the last 5,000 start together: two faulty members leave such a write with 5 honest holders, and could inflate the backlog.
 
 ## The release storm
 

@@ -27,8 +27,8 @@ const SINGLE_GAP_INTERVAL: Duration = Duration::from_secs(10);
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Faulty members can inflate the backlog by requesting handoffs.
 const MAX_DELAY: Duration = Duration::from_secs(300);
-/// The same for a missed write among over [`MAX_PEERS_WITH_URGENT_GAPS`] peers. A partition of a minute
-/// leaves one in half of the shards, and all that reach the limit start together.
+/// The same for a write with 8 shares among over [`MAX_PEERS_WITH_URGENT_GAPS`] peers. A partition of a
+/// minute leaves one in a quarter of the shards, and all that reach the limit start together.
 const MAX_GAP_DELAY: Duration = Duration::from_secs(1800);
 const MAX_PEERS_WITH_URGENT_GAPS: usize = 256;
 
@@ -102,7 +102,7 @@ impl Backlog {
                     Priority::SingleGap => factor * SINGLE_GAP_INTERVAL.as_secs_f64(),
                 }
         });
-        let is_gap = priority >= Priority::DoubleGap && peer_count > MAX_PEERS_WITH_URGENT_GAPS;
+        let is_gap = priority == Priority::SingleGap && peer_count > MAX_PEERS_WITH_URGENT_GAPS;
         let max_delay = if is_gap { MAX_GAP_DELAY } else { MAX_DELAY };
         Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION).min(max_delay)
     }
@@ -225,7 +225,7 @@ mod tests {
         let backlog = build_backlog([(Repair(8), 1), (DoubleGap, 48), (SingleGap, 48)]);
         let delays_s = [(Repair(8), 1.0), (DoubleGap, 0.5), (DoubleGap, 1.0), (SingleGap, 1.0)]
             .map(|(priority, fraction)| backlog.compute_delay(priority, fraction, 3100).as_secs());
-        assert_eq!(delays_s, [0, 209, 418, 896]);
+        assert_eq!(delays_s, [0, 209, 300, 896]);
     }
 
     /// A release must fire within 10 minutes, of which the grace period takes 2.
