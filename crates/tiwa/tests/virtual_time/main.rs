@@ -51,6 +51,7 @@ mod queueing_machines;
 mod reclaiming;
 mod relay_core;
 mod relay_failures;
+mod relay_growth;
 mod release_deadlines;
 mod release_model;
 mod release_outages;
