@@ -3,7 +3,7 @@
 //! It follows the rules of `docs/escrow.md` for one shard. Peers depart independently and for good.
 //! A hostile peer never departs, answers probes, and supplies no share, statement or signature. A
 //! shard is *lost* with under 5 honest holders, and *unconfirmed* with under 5 seals and finalized
-//! statements. It omits returning peers, partitions, groups, and the repair backlog after the stall.
+//! statements. It omits returning peers, partitions and groups.
 
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ const RECORD_COUNT: f64 = 20e6;
 const DEPARTURE_RATE_PER_S: f64 = 0.10 / 3600.0;
 /// The seats of a peer at the target, and a third as many shards for which it is a candidate.
 const TRACKED_SHARD_COUNT: usize = 220;
+/// From the end of the stall until a shard's handoff. The directory defers the removals of a mass
+/// silence by 110 s, and then repairs 150 shards a second, those with the fewest members first.
+const BACKLOG_DURATION: Duration = Duration::from_secs(300);
 const TRIALS_PER_BATCH: u64 = 10_000;
 /// From the poll that a departed peer ignores until every holder finds it silent. A simulator test
 /// checks this bound and the next on a shard of 305 records.
@@ -109,6 +112,11 @@ impl StallModel {
         LossEstimate { lost: estimate(Outcome::Lost), unconfirmed: estimate(Outcome::Unconfirmed) }
     }
 
+    /// The backlog counts only against the escrow, so that the baseline has a closed form.
+    fn get_handoff_time_s(self) -> f64 {
+        (self.duration + BACKLOG_DURATION * self.has_escrow.into()).as_secs_f64()
+    }
+
     fn sample_peer(self, rng: &mut ChaCha8Rng) -> Peer {
         let mut sample_exponential = || -(1.0 - rng.random::<f64>()).ln();
         let departure_s = sample_exponential() / DEPARTURE_RATE_PER_S;
@@ -127,7 +135,7 @@ impl StallModel {
     }
 
     fn simulate_shard(self, rng: &mut ChaCha8Rng) -> Outcome {
-        let end_s = self.duration.as_secs_f64();
+        let end_s = self.get_handoff_time_s();
         let mut members = [(); SHARE_COUNT].map(|()| self.sample_peer(rng));
         let live_count = members.iter().filter(|member| member.is_holding(end_s)).count();
         if live_count >= THRESHOLD {
@@ -200,7 +208,7 @@ impl StallModel {
             peers.iter().find(|peer| !is_skipped(peer))
         });
         let witnesses = Vec::from_iter(witnesses);
-        if witnesses.len() < QUORUM {
+        if witnesses.len() < QUORUM || suspension_s >= end_s {
             return 0;
         }
         let silences = witnesses.iter().map(|witness| witness.silence_s);
@@ -211,7 +219,11 @@ impl StallModel {
         if signer_count < if are_others_removed { THRESHOLD } else { FINALIZATION_QUORUM } {
             return 0;
         }
-        members.filter(|it| it.is_honest_and_live(suspension_s) && it.departure_s <= end_s).count()
+        members
+            .filter(|it| {
+                it.is_honest_and_live(suspension_s) && it.departure_s <= self.get_handoff_time_s()
+            })
+            .count()
     }
 }
 

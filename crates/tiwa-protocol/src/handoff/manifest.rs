@@ -451,7 +451,7 @@ impl Manifest {
             let fallback = self.records.get(&record_id).and_then(ManifestEntry::get_fallback);
             lacks_fallback_dealers |= fallback.is_some() && entry.surviving.is_none();
             manifest.records.insert(record_id, entry);
-            if let Some(DealtSharing { sharing, sharing_id: Some(sharing_id), positions }) =
+            if let Some(DealtSharing { sharing, sharing_id: Some(sharing_id), positions, .. }) =
                 surviving
                 && let Some(&positions) = positions.first_chunk()
             {

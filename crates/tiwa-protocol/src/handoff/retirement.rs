@@ -15,6 +15,7 @@ use super::{
     Dependency, FragmentId, Manifest, MemberStatus, Message,
     context::{Context, RetryTimer, StepError, StepResult, UNANNOUNCED_INCARNATION},
     durable::{RecordScan, Row, load_ledger, load_member_index, load_seated_id},
+    escrow::Escrow,
     fragment_retention::{FragmentReports, FragmentSet},
     salvage::SALVAGE_NUMBER,
     shard::Shard,
@@ -106,13 +107,13 @@ impl Retirement {
 }
 
 impl Shard {
-    /// Erases the configurations that this peer installed on another branch of the log, whose
+    /// Erases the configurations that this peer installed or replicated on another branch of the log, whose
     /// numbers this branch uses for others. It must precede any other step of an announced process.
     ///
-    /// The latest one may have the only shares of records that both branches held, so it stays as
+    /// The latest installed one may have the only shares of records that both branches held, so it stays as
     /// [`SALVAGE_NUMBER`].
     pub fn erase_foreign_configurations(&mut self, context: &mut Context) -> StepResult {
-        let mut foreign_numbers = Vec::new();
+        let (mut foreign_numbers, mut escrow_numbers) = (Vec::new(), Vec::new());
         for &number in self.held.range(self.active.id.number..SALVAGE_NUMBER) {
             let id = self.get_configuration_id(number);
             let mut has_row =
@@ -125,6 +126,8 @@ impl Shard {
                 })?;
             if !is_active && has_row(Row::Tenure)? {
                 foreign_numbers.push(number);
+            } else if !is_active && has_row(Row::Replica)? {
+                escrow_numbers.push(number);
             }
         }
         if let Some(&latest_number) = foreign_numbers.last() {
@@ -133,8 +136,9 @@ impl Shard {
             }
             self.copy_foreign_configuration(context, latest_number)?;
         }
-        for number in foreign_numbers {
+        for number in foreign_numbers.into_iter().chain(escrow_numbers) {
             self.erase_records(context, number, &BTreeSet::new())?;
+            self.escrow = Escrow::load(context, &self.active, &self.held);
         }
         Ok(())
     }

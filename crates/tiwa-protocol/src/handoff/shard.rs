@@ -332,7 +332,7 @@ impl Shard {
                 self.handle_inventory(context, manifest, commits)?
             }
             // The directory has the manifest's hash, so a replica can supply it.
-            Message::Inventory { manifest: manifest @ Some(_), .. } => {
+            Message::Inventory { manifest, .. } if self.needs_manifest(context) => {
                 self.handle_inventory(context, manifest, Vec::new())?
             }
             Message::Escrow(message) => {

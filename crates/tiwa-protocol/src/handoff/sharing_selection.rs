@@ -14,7 +14,13 @@ use super::{
 };
 
 /// Maps each source number and sharing hash to its positions in unaccused dealings of distinct indexes.
-type HolderIndex = BTreeMap<(u64, Digest), Vec<(usize, usize)>>;
+type HolderIndex = BTreeMap<(u64, Digest), Dealings>;
+
+#[derive(Default)]
+pub(super) struct Dealings {
+    positions: Vec<(usize, usize)>,
+    member_count: usize,
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct DealtSharing<'a> {
@@ -23,6 +29,8 @@ pub(super) struct DealtSharing<'a> {
     pub sharing_id: Option<SharingId>,
     /// For each dealer, the index of its seal and the index of the version in its dealing.
     pub positions: &'a [(usize, usize)],
+    /// Omits replicas. Any peer can claim to be one, and only the 5 reshared dealings are verified.
+    member_count: usize,
 }
 
 #[derive(Default)]
@@ -40,8 +48,14 @@ impl<'a> DealtSharing<'a> {
         let Sharing { source, version } = sharing;
         let sharing_id = (version.to_proposal().get_commitments())
             .map(|(_, commitments)| SharingId::new(&version.commit.proposal.header, commitments));
-        let positions = sharing_id.and_then(|id| holders.get(&(*source, id.compute_hash())));
-        Self { sharing, sharing_id, positions: positions.map_or(&[], Vec::as_slice) }
+        let dealings = sharing_id.and_then(|id| holders.get(&(*source, id.compute_hash())));
+        let positions = dealings.map_or(&[][..], |it| &it.positions);
+        Self {
+            sharing,
+            sharing_id,
+            positions,
+            member_count: dealings.map_or(0, |it| it.member_count),
+        }
     }
 
     fn is_recoverable(&self) -> bool {
@@ -69,7 +83,7 @@ pub(super) fn select_sharings<'a>(
     if let Some(reshared) = surviving.filter(is_newest) {
         let retained = older.filter(|older| {
             Some(&older.sharing.source) == fallback_sources.first()
-                && older.positions.len() >= reshared.positions.len()
+                && older.member_count >= reshared.member_count
         });
         let fallback = Some(retained.unwrap_or(reshared)).filter(|fallback| {
             fallback.sharing_id.is_some()
@@ -82,9 +96,7 @@ pub(super) fn select_sharings<'a>(
         dealt.positions.len() + absent_count >= THRESHOLD
     };
     let (pending, is_awaited) = match older {
-        Some(older)
-            if older.positions.len() > newest.positions.len() && can_be_completed(&older) =>
-        {
+        Some(older) if older.member_count > newest.member_count && can_be_completed(&older) => {
             (older, true)
         }
         // The members of a source that was not awaited may have erased it.
@@ -122,9 +134,11 @@ pub(super) fn index_holders(seals: &[&Seal], accused: &BTreeSet<SealId>) -> Hold
             continue;
         }
         for (item_index, &hash) in seal.sharing_hashes.iter().enumerate() {
-            let positions = holders.entry((seal.source.number, hash)).or_default();
+            let Dealings { positions, member_count } =
+                holders.entry((seal.source.number, hash)).or_default();
             if positions.iter().all(|&(other_index, _)| seals[other_index].dealer != seal.dealer) {
                 positions.push((seal_index, item_index));
+                *member_count += usize::from(seal.get_replica().is_none());
             }
         }
     }

@@ -14,6 +14,7 @@ use tiwa_protocol::{
         ESCROW_DELAY, Envelope, EscrowMessage, EscrowStatus, Listing, Message, SummandRequest,
         compute_poll_interval, find_escrow_index,
     },
+    register::RecordStore,
 };
 
 use super::{
@@ -180,6 +181,39 @@ fn replicas_that_miss_the_first_handoff_complete_the_records_in_a_later_one() {
     cluster.run_for(Duration::from_secs(90));
     assert_eq!(cluster.read_records(), 0);
     assert_records_are_kept(cluster);
+}
+
+#[test]
+fn member_makes_no_peer_store_a_cancellation_outside_a_stall() {
+    let (mut cluster, members) = start_cluster(4);
+    let outsiders =
+        Vec::from_iter(cluster.list_peer_ids().into_iter().filter(|id| !members.contains(id)));
+    for peer_id in outsiders {
+        exchange_messages(&mut cluster, (members[0], peer_id), EscrowMessage::Cancel(0));
+        assert!(cluster.get_peer(peer_id).store.list_configurations().is_empty());
+    }
+}
+
+/// The store then has a configuration whose number the log has yet to reach, and may seat it in.
+#[test]
+fn replica_erases_its_rows_when_it_joins_another_branch_of_the_log() {
+    let (mut cluster, members) = start_cluster(4);
+    cluster.get_peer(members[0]).restart_process();
+    cluster.wait_for_handoff();
+    cluster.start_stall();
+    cluster.stop_peers_gradually(&members[..2]);
+    let replica = cluster.list_complete_replicas()[0];
+    let store = cluster.get_peer(replica).store.clone();
+    assert!(store.piece_count() > 0);
+
+    let (mut branch, _) = start_cluster(4);
+    let peer = branch.get_peer(replica);
+    peer.store = store;
+    peer.restart_process();
+    peer.host.as_mut().unwrap().set_rejoined(true);
+    branch.run_for(Duration::from_secs(5));
+    let store = &mut branch.get_peer(replica).store;
+    assert_eq!((store.list_configurations().len(), store.piece_count()), (0, 0));
 }
 
 /// Sends `message` from the scripted `sender` to `helper`, and returns the escrow's answer.

@@ -8,7 +8,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// The other holders then probe the peer too, and alert its successor.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 /// As long as the directory takes to remove a peer.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A longer interval between ticks shows that this process was paused or starved.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -2,7 +2,10 @@
 //!
 //! It stores them as the member did, so the dealer, repair and erasure treat them like any others.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tiwa_crypto::{
     hash::Digest,
@@ -164,7 +167,7 @@ impl Replica {
                 if timer.start_attempt(LISTING_RETRY_STEP, now) {
                     // Each attempt asks another holder for the manifest.
                     let turn = (self.pass_timer.attempt_count + timer.attempt_count) as usize;
-                    let supplier = helpers.cycle().nth(turn % 840);
+                    let supplier = helpers.clone().nth(turn % helpers.count());
                     let is_missing = store.load_manifest(context).is_none();
                     for helper @ (_, holder) in awaited {
                         let needs_manifest = is_missing && supplier == Some(helper);
@@ -330,9 +333,7 @@ impl Replica {
     fn has_required_shares(&self, context: &mut Context, active: ConfigurationId) -> bool {
         let Some(required_hashes) = &self.required_hashes else { return false };
         let scan = RecordScan::load(context.store, active);
-        let held = std::collections::BTreeSet::from_iter(
-            list_shares(&scan).iter().map(|(id, _)| id.compute_hash()),
-        );
+        let held = BTreeSet::from_iter(list_shares(&scan).iter().map(|(id, _)| id.compute_hash()));
         required_hashes.iter().all(|hash| held.contains(hash))
     }
 }
