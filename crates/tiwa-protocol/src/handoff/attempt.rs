@@ -101,6 +101,10 @@ impl Attempt {
         }
     }
 
+    pub fn is_proposed(&self) -> bool {
+        self.ballot.is_some()
+    }
+
     pub fn is_submitted(&self) -> bool {
         self.ballot.as_ref().is_some_and(|ballot| ballot.submit_timer.attempt_count > 0)
     }
@@ -396,12 +400,15 @@ impl Attempt {
         let are_all_dealt = self.replicas.is_empty()
             && self.contributions.iter().all(|(_, dealt)| dealt.signed.seal.has_dealing());
         let grace_period = if are_all_dealt { SEAL_GRACE_PERIOD } else { DEALING_GRACE_PERIOD };
+        // The replicas of a suspended shard may not have announced themselves yet.
+        let has_statement = self.contributions.iter().any(|(_, it)| it.signed.seal.is_statement());
         let may_wait = context.now < self.started_at + grace_period
-            && base
-                .iter_required_sources()
-                .flat_map(|source| self.iter_missing_dealers(context, source))
-                .chain(self.iter_missing_replicas(base))
-                .any(|dealer| context.is_active(dealer));
+            && (has_statement
+                || base
+                    .iter_required_sources()
+                    .flat_map(|source| self.iter_missing_dealers(context, source))
+                    .chain(self.iter_missing_replicas(base))
+                    .any(|dealer| context.is_active(dealer)));
         let seal_count = self.contributions.len();
         let may_await_fallbacks = self.fallback_timeout_at.is_none_or(|time| context.now < time);
         let is_awaiting_fallbacks = may_await_fallbacks && self.fallback_timeout_at.is_some();

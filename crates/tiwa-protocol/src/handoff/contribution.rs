@@ -224,6 +224,10 @@ impl Seal {
         (self.source.number, self.dealer, self.get_replica())
     }
 
+    pub(super) fn is_statement(&self) -> bool {
+        matches!(self.role, SealRole::SuspendedMember(_))
+    }
+
     pub(super) fn get_replica(&self) -> Option<PeerId> {
         match self.role {
             SealRole::Replica(peer_id) => Some(peer_id),

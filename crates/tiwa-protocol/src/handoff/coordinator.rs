@@ -86,6 +86,7 @@ impl Shard {
             let target = self.resolve_target(context, coordinator.target.selection.clone());
             coordinator.shard_selection == self.selection
                 && target.as_ref() == Some(&coordinator.target)
+                && !self.has_further_replica(context, coordinator)
         });
         let coordinator =
             coordinator.or_else(|| is_turn.then(|| self.start_coordinator(context, rank))?);
@@ -96,6 +97,13 @@ impl Shard {
         if self.advance_attempt(context, &mut coordinator, &base) {
             self.coordinator = Some(coordinator);
         }
+    }
+
+    /// Whether a shard that may depend on replicas has one that `coordinator` could still include.
+    fn has_further_replica(&self, context: &Context, coordinator: &Coordinator) -> bool {
+        self.live_member_count < QUORUM
+            && !matches!(&coordinator.phase, Phase::Resharing(attempt) if attempt.is_proposed())
+            && !self.escrow.list_replicas(context).is_subset(&coordinator.replicas)
     }
 
     fn start_coordinator(&self, context: &mut Context, rank: u32) -> Option<Box<Coordinator>> {

@@ -14,7 +14,7 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Complaint, Manifest, ManifestProposal, Message, Offer, SealRole, SealedPart, Selection,
+    Complaint, Manifest, ManifestProposal, Message, Offer, SealedPart, Selection,
     confirmation::{AcceptedProposal, TAKEOVER_TIMEOUT},
     context::{Context, RetryTimer, StepError, StepResult, ignore_unless},
     contribution::CommitTable,
@@ -353,6 +353,7 @@ impl Shard {
         let demanded_members: Vec<_> = demanded.map(|(_, &dealer)| dealer).collect();
         if source == ProposalSource::Coordinator {
             self.verify_omitted_dealings(context, &plan.manifest, &demanded_members)?;
+            self.verify_omitted_replicas(context, &plan.manifest, &dealers)?;
         }
         plan.set_commitments(commitments);
 
@@ -431,8 +432,7 @@ impl Shard {
             fragments,
             VersionStatus::Committed,
         );
-        let is_statement =
-            |it: &SealedPart| matches!(it.signed.seal.role, SealRole::SuspendedMember(_));
+        let is_statement = |part: &SealedPart| part.signed.seal.is_statement();
         self.escrow.has_merged_statement |= parts.iter().any(is_statement);
         // A statement can outlast its member.
         let dealers = dealers.into_iter().zip(parts).filter(|(_, part)| !is_statement(part));
@@ -461,6 +461,20 @@ impl Shard {
             && context.now < self.progressed_at + TAKEOVER_TIMEOUT;
         ignore_unless(
             !(is_dealing_omitted && (must_wait || demanded_members.contains(&context.peer_id))),
+        )
+    }
+
+    /// Other coordinators get time to include a replica that could complete an unconfirmed record.
+    fn verify_omitted_replicas(
+        &self,
+        context: &Context,
+        manifest: &Manifest,
+        dealers: &[PeerId],
+    ) -> StepResult {
+        ignore_unless(
+            !manifest.has_earlier_sources()
+                || context.now >= self.progressed_at + TAKEOVER_TIMEOUT
+                || self.escrow.list_replicas(context).iter().all(|id| dealers.contains(id)),
         )
     }
 

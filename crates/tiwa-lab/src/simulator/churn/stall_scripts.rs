@@ -16,7 +16,11 @@ use tiwa_protocol::{
     placement::MAX_SEATS_PER_GROUP,
 };
 
-use super::{adversary::Misbehavior, byzantine_scripts::SHARD, cluster::Cluster};
+use super::{
+    adversary::Misbehavior,
+    byzantine_scripts::SHARD,
+    cluster::{Cluster, Event},
+};
 use crate::simulator::client::OperationKind;
 
 /// Enough for nearly every index to have 2 candidates.
@@ -57,6 +61,10 @@ impl Cluster {
     /// Stalls the directory until an escrow may start.
     pub fn start_stall(&mut self) {
         self.stall_faults.is_directory_stalled = true;
+        // A real peer fetches an epoch that it has missed from the remaining authorities.
+        for peer_id in self.list_peer_ids() {
+            self.scheduler.schedule_event(Duration::ZERO, Event::Directory(peer_id));
+        }
         self.run_for(ESCROW_DELAY);
     }
 

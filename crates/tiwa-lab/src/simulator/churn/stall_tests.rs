@@ -9,7 +9,7 @@ use tiwa_crypto::{
     vss::{MemberIndex, THRESHOLD},
 };
 use tiwa_protocol::{
-    directory::PeerId,
+    directory::{PeerId, PeerStatus},
     handoff::{
         ESCROW_DELAY, Envelope, EscrowMessage, EscrowStatus, Listing, Message, SummandRequest,
         compute_poll_interval, find_escrow_index,
@@ -73,6 +73,32 @@ fn full_shard_has_its_replicas_and_statements_within_the_times_of_the_loss_model
     cluster.stop_peers_gradually(&members[3..6]);
     cluster.recover_from_stall();
     assert_records_are_kept(cluster);
+}
+
+/// The new members learn of their seats from the first announcement, and one coordinates at once.
+#[test]
+fn first_handoff_waits_for_the_replicas_that_announce_themselves_later() {
+    for delay_ms in [300, 5000] {
+        let (mut cluster, members) = start_cluster(4);
+        cluster.start_stall();
+        cluster.stop_peers_gradually(&members);
+        let (late_replicas, peer_ids) = (cluster.list_complete_replicas(), cluster.list_peer_ids());
+        cluster.end_stall();
+        cluster.run_for(Duration::from_secs(30));
+        let links =
+            late_replicas[1..].iter().flat_map(|&from| peer_ids.iter().map(move |&to| (from, to)));
+        cluster.stall_faults.cut_links.extend(links.filter(|(_, to)| !late_replicas.contains(to)));
+        let is_removed = |cluster: &Cluster| {
+            members
+                .iter()
+                .all(|&id| cluster.directory.get_peer(id).unwrap().status == PeerStatus::Removed)
+        };
+        assert!(cluster.run_until(Duration::from_secs(120), is_removed));
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.stall_faults.cut_links.clear();
+        cluster.recover_from_stall();
+        assert_eq!(cluster.metrics.handoff_count, 1);
+    }
 }
 
 #[test]
