@@ -24,7 +24,7 @@ Two things must outlast the members: the shares, and the knowledge that no later
 | New cryptography | None | Masked Lagrange summands, 60 lines |
 | Lost in 2 hours; unconfirmed | 23; 930, with a timeout of 120 s | Under 2; 190, with about 60 s |
 
-The first was model-checked at commit `a00e158`, and never built. Reading the handoff showed why it would be large: its coordinator and signer assume one target that the directory's placement names. The difference in losses is mostly that of the timeouts.
+The first was model-checked at commit `a00e158`, and never built. Reading the handoff showed why it would be large: its coordinator and signer assume one target that the directory's placement names. The difference in losses is mostly that of the timeouts. Both figures omit the repair backlog after the stall, with which the second is 8; 400. The tables here omit it too.
 
 **Which peer gets which index.** Filling vacancies in the order of the ranking is natural, and wrong. Helpers see different vacancies and different last epochs, so one peer gets 2 indexes, and with 3 members it has 5 shares. Helpers cannot prevent that by remembering whom they helped, since 2 sets of helpers need share no honest one. The index is therefore a function of the configuration, the group and the key. Giving each group 2 indexes also keeps the group cap against an adversary that cuts links. It costs candidates: with 8 groups and 64 peers, about 1 index in 8 has none that is live.
 
@@ -55,6 +55,20 @@ Each member names its own witnesses, so members need not agree on them either. A
 | **8; 6** | 4; 3 | 11,400 |
 
 Witnesses finalize when 7 are left, so with a quorum of 7 one hostile witness blocked them. Two silent witnesses had already ended any cancellation, so the second row costs only this: 2 hostile witnesses, instead of 3, can keep a returning quorum waiting.
+
+## What failed
+
+- **The first handoff left every record unconfirmed,** in 6 of 120 seeds in which all 9 members depart. The new members learn of their seats from the first replica's announcement, and one coordinated at once with the replicas that it knew. A second handoff completed the records 3 s later. A coordinator now waits for replicas and restarts with them, and signers delay a proposal that omits one. Then 0 of 200 seeds failed.
+- **A candidate that missed the last activation** answers probes and never becomes a replica, which blocks its index like a liar. It was the simulator that never repeated a lost epoch. The product has no rule against it.
+- **The first planted defects were not found.** A lying coordinator merged its own true seal, which never passes the simulator's filter. And a lost check-in of 60 s hides behind the grace period of 120 s, so the scenario now cancels the release instead.
+- **Any peer can claim to be a replica,** and only the 5 dealings that a merge uses are verified. A review found that false ones could decide which fallback a manifest keeps. Those comparisons now count only members.
+- **The first run on 64 peers used up the emulator's 20,000 file descriptors.** It kept every abandoned connection to a paused peer open.
+
+## What stands in the way
+
+After 6 hours, 110 records are lost and 900 unconfirmed, against a goal of 100. A shard stays unconfirmed if 2 of its last 6 members depart within the 63 s that a silence takes to notice, so the count falls with the square of that time. Two thirds of it is the wait for a poll. The relays know of a leaf's departure within a second, and could tell its shards.
+
+A shard that has 6 members serves nobody until the directory returns: 1,059 of 5,257 reads were refused in the run of 600 s. Over half of all refusals there were of users whose guards had gone. The handoffs after a stall also wait about 110 s for the removals, which the directory defers in a mass silence.
 
 ## Counterexamples
 
