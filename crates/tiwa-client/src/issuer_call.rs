@@ -26,7 +26,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_SILENT_FAILURE_COUNT: usize = 2;
 /// Trying another issuer costs a voucher, so a slow one gets this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// With an epoch of this age the client does not wait for that. An idle directory has one every 3 s.
+/// With an epoch of this age the client does not wait for that, if exit relays report the issuer as
+/// unreachable. An idle directory has an epoch every 3 s.
 const STALLED_EPOCH_AGE_MS: u64 = 4_000;
 /// How long a client avoids a silent issuer.
 const SILENCE_DURATION: Duration = Duration::from_secs(600);
@@ -91,7 +92,7 @@ impl Client {
         let pending = build_request(issuer)?;
         let (event_sender, mut events) = mpsc::unbounded_channel();
         let (mut latest_id, mut retry_delay) = (RequestId::default(), Duration::ZERO);
-        let mut failure_count = 0;
+        let (mut failure_count, mut is_unreachable) = (0, false);
         loop {
             latest_id.0 += 1;
             let request = Request::Issue(Box::new(pending.request.clone()));
@@ -104,6 +105,10 @@ impl Client {
                     return Some(answer);
                 }
                 if request_id == latest_id {
+                    is_unreachable |= event == RequestEvent::Unreachable;
+                    if let RequestEvent::Busy { retry_after, .. } = event {
+                        sleep(retry_after).await;
+                    }
                     failure_count += usize::from(matches!(
                         event,
                         RequestEvent::Reply(_)
@@ -117,8 +122,9 @@ impl Client {
             let network = self.network();
             find_issuer(network.directory()).filter(|&latest| latest == (peer_id, issuer))?;
             let epoch_age_ms = network.estimate_time_ms() - network.directory().time_ms();
+            let is_unlisted = is_unreachable && epoch_age_ms >= STALLED_EPOCH_AGE_MS;
             if failure_count >= MIN_SILENT_FAILURE_COUNT
-                && (started_at.elapsed() >= SILENCE_TIMEOUT || epoch_age_ms >= STALLED_EPOCH_AGE_MS)
+                && (started_at.elapsed() >= SILENCE_TIMEOUT || is_unlisted)
             {
                 return Some(IssuerAnswer::Silence(peer_id));
             }

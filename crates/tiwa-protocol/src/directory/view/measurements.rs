@@ -152,9 +152,12 @@ fn measure_view_sizes() {
     (0..120).for_each(|_| model.run_second(5.0 * DEPARTURES_PER_HOUR));
     print_exceptions("5 times that churn", &model.directory);
     model.draw_active_peers(PEER_COUNT / 5).into_iter().for_each(|id| model.silence_peer(id));
-    for step in 0..5 {
-        model.advance_epoch(4000);
-        print_exceptions(&format!("{} s after a fifth fell silent", 4 * step), &model.directory);
+    for event in ["fell silent", "was removed"] {
+        for step in 0..5 {
+            model.advance_epoch(4000);
+            print_exceptions(&format!("{} s after a fifth {event}", 4 * step), &model.directory);
+        }
+        model.directory.skip_log_time(110_000);
     }
 }
 
