@@ -443,6 +443,7 @@ impl Directory {
     pub(super) fn discard_shard_table(&mut self) {
         if !self.is_compact() {
             self.move_masks_to_summaries();
+            self.project_peers();
             (self.shards, self.seat_counts) = Default::default();
             self.shards_hash = Some(Digest::default());
         }
@@ -500,7 +501,7 @@ impl Directory {
         PublicHashes {
             authorities: self.authorities.compute_hash(),
             parameters: self.parameters.compute_hash(),
-            peers: self.peers.compute_hash(),
+            peers: self.hash_client_peers(),
             shards: self.shards_hash.unwrap_or_else(|| self.hash_omitted_tables()),
             revocations: self.revocations.compute_hash(),
             extensions,

@@ -27,6 +27,7 @@ struct Chunk<V> {
     /// No row has a later `modified_epoch`.
     modified_epoch: u64,
     hash: OnceLock<Digest>,
+    projected_hash: OnceLock<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +60,13 @@ enum Deletions {
     Keys(Vec<u32>),
     /// Every key outside these sorted inclusive ranges.
     Complement(Vec<(u32, u32)>),
+}
+
+impl<V> Chunk<V> {
+    fn hash_rows<'a, T: Serialize>(&'a self, map_value: impl Fn(&'a V) -> T) -> Digest {
+        let rows = Vec::from_iter(self.rows.iter().map(|row| (row.key, map_value(&row.value))));
+        hash_value("tiwa/1/table-chunk", &rows)
+    }
 }
 
 impl<V> Default for TableDelta<V> {
@@ -149,15 +157,18 @@ impl<V: Clone + Serialize> Table<V> {
     }
 
     pub fn compute_hash(&self) -> Digest {
-        let hash_chunk = |chunk: &Arc<Chunk<V>>| {
-            *chunk.hash.get_or_init(|| {
-                let rows: Vec<_> = chunk.rows.iter().map(|row| (row.key, &row.value)).collect();
-                hash_value("tiwa/1/table-chunk", &rows)
-            })
-        };
         *self.hash.get_or_init(|| {
-            hash_value("tiwa/1/table", &self.chunks.values().map(hash_chunk).collect::<Vec<_>>())
+            self.hash_chunks(|chunk| *chunk.hash.get_or_init(|| chunk.hash_rows(|value| value)))
         })
+    }
+
+    /// Returns the hash of a table that has `project` of each value. Every call passes the same function.
+    pub fn compute_projected_hash(&self, project: fn(&V) -> V) -> Digest {
+        self.hash_chunks(|chunk| *chunk.projected_hash.get_or_init(|| chunk.hash_rows(project)))
+    }
+
+    fn hash_chunks(&self, hash_chunk: impl Fn(&Arc<Chunk<V>>) -> Digest) -> Digest {
+        hash_value("tiwa/1/table", &Vec::from_iter(self.chunks.values().map(hash_chunk)))
     }
 
     pub fn compute_delta(&self, base_epoch: u64) -> TableDelta<V> {
@@ -212,10 +223,11 @@ impl<V: Clone + Serialize> Table<V> {
         self.hash.take();
         let chunk =
             Arc::make_mut(&mut self.chunks).entry(key / KEYS_PER_CHUNK).or_insert_with(|| {
-                Arc::new(Chunk { rows: Vec::new(), modified_epoch: 0, hash: OnceLock::new() })
+                let (hash, projected_hash) = Default::default();
+                Arc::new(Chunk { rows: Vec::new(), modified_epoch: 0, hash, projected_hash })
             });
         let chunk = Arc::make_mut(chunk);
-        chunk.hash.take();
+        (chunk.hash, chunk.projected_hash) = Default::default();
         chunk
     }
 }

@@ -1,4 +1,4 @@
-//! A lossless encoding of peers' rows, column by column.
+//! A lossless encoding of a client's rows of the peers, column by column.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -46,9 +46,6 @@ pub(super) struct PeerRows {
     incarnations: Column,
     /// The wrapping difference from the previous row, because IDs are in order of admission.
     admission_steps_ms: Column,
-    /// The wrapping difference from `admitted_ms`.
-    status_delays_ms: Column,
-    statement_epochs: Column,
     /// For each row: the IP address, and any onion key, identity key and seed.
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
@@ -97,7 +94,7 @@ fn take_bytes<const N: usize>(bytes: &mut &[u8], byte_count: usize) -> Option<[u
 
 impl PeerRows {
     /// Omits the identities of the peers that were admitted before the log time `known_until_ms`.
-    pub fn pack(rows: &[(u32, &PeerInfo)], known_until_ms: u64) -> Self {
+    pub fn pack(rows: &[(u32, PeerInfo)], known_until_ms: u64) -> Self {
         let (mut templates, mut template_indexes, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
         for (_, peer) in rows {
             match peer.address.ip() {
@@ -128,8 +125,6 @@ impl PeerRows {
             ports: pack_field(|peer| peer.address.port().into()),
             incarnations: pack_field(|peer| peer.incarnation.into()),
             admission_steps_ms: Column::pack(admission_steps_ms),
-            status_delays_ms: pack_field(|it| it.status_changed_ms.wrapping_sub(it.admitted_ms)),
-            statement_epochs: pack_field(|peer| peer.statement_epoch),
             bytes,
         }
     }
@@ -146,8 +141,6 @@ impl PeerRows {
             (unpack_field(&self.template_indexes)?, unpack_field(&self.groups)?);
         let (ports, incarnations) = (unpack_field(&self.ports)?, unpack_field(&self.incarnations)?);
         let admission_steps_ms = unpack_field(&self.admission_steps_ms)?;
-        let status_delays_ms = unpack_field(&self.status_delays_ms)?;
-        let statement_epochs = unpack_field(&self.statement_epochs)?;
         let (bytes, mut admitted_ms) = (&mut &self.bytes[..], 0u64);
         let rows = peer_ids.into_iter().enumerate().map(|(index, key)| {
             let template = self.templates.get(usize::try_from(template_indexes[index]).ok()?)?;
@@ -182,9 +175,9 @@ impl PeerRows {
                 slow_until_ms: template.slow_until_ms,
                 suspended_until_ms: template.suspended_until_ms,
                 admitted_ms,
-                status_changed_ms: admitted_ms.wrapping_add(status_delays_ms[index]),
+                status_changed_ms: admitted_ms,
                 is_removal_deferred: template.is_removal_deferred,
-                statement_epoch: statement_epochs[index],
+                statement_epoch: 0,
             };
             Some((key, peer))
         });

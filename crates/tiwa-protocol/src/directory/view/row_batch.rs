@@ -36,7 +36,8 @@ impl RowBatch {
     }
 
     pub(super) fn pack_peers(rows: &[(u32, &PeerInfo)], known_until_ms: u64) -> Self {
-        Self(Rows::Peers(PeerRows::pack(rows, known_until_ms).into()))
+        let rows = Vec::from_iter(rows.iter().map(|&(key, peer)| (key, peer.project_for_client())));
+        Self(Rows::Peers(PeerRows::pack(&rows, known_until_ms).into()))
     }
 
     pub(super) fn pack_extension(table_id: TableId, rows: &[(u32, &ExtensionRow)]) -> Self {

@@ -47,7 +47,8 @@ pub fn sync_view(server: &Directory, client: &Directory) -> Directory {
 pub fn assert_same_view(client: &Directory, server: &Directory) {
     assert!(client.is_compact());
     assert_eq!(client.epoch(), server.epoch());
-    assert!(client.iter_peers().eq(server.iter_peers()));
+    let expected = server.iter_peers().map(|(peer_id, peer)| (peer_id, peer.project_for_client()));
+    assert!(client.iter_peers().map(|(peer_id, peer)| (peer_id, peer.clone())).eq(expected));
     let describe_committee = |directory: &Directory, shard| {
         let configuration = directory.get_configuration(ShardId(shard));
         (configuration.id, configuration.seats.map(|seat| (seat.peer_id, seat.identity_key)))
