@@ -22,6 +22,9 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 const LONG_MESSAGE_BYTES: usize = 1024;
 /// Long messages extend an operation's wait for an update to at most this.
 const MAX_UPDATE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A later timer shows that the client lacks CPU time. The update may then wait in its own queues, as
+/// behind a long message, and asking a standby would only add work.
+const MAX_OWN_LAG: Duration = Duration::from_millis(100);
 /// In addition to the link's delay. It covers the first attempts at both standby guards.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An idle client verifies its updates once they exceed this. Two minutes bring about 150 kB.
@@ -193,18 +196,25 @@ impl<Start> ViewTracker<Start> {
         if self.starts.is_empty() {
             return std::future::pending().await;
         }
-        if self.standby_query.is_none() {
+        while self.standby_query.is_none() {
             // If the guard has no later epoch, the time since the view became old counts as waited.
             let started_at = match self.is_acknowledged && !self.is_update_due {
                 true => finder.get_network().age.compute_expiry().min(self.waiting_since),
                 false => self.waiting_since,
             };
             let deadline = started_at.max(self.long_message_at) + UPDATE_TIMEOUT + self.link_delay;
-            sleep_until(deadline.min(self.waiting_since + MAX_UPDATE_TIMEOUT)).await;
+            let last_deadline = self.waiting_since + MAX_UPDATE_TIMEOUT;
+            let deadline = deadline.min(last_deadline).max(Instant::now());
+            sleep_until(deadline).await;
+            if deadline.elapsed() > MAX_OWN_LAG && deadline < last_deadline {
+                self.long_message_at = Instant::now();
+                continue;
+            }
             self.is_update_due = false;
             if finder.get_network().age.is_current(Instant::now()) {
                 return UpdateTimeout::NoLaterEpoch;
             }
+            break;
         }
         let query = self.standby_query.get_or_insert_with(|| {
             let query =

@@ -220,6 +220,12 @@ impl Subscriptions {
             let is_due =
                 |time: MonotonicTime| is_common || time + BUSY_PERIOD > now + ACTIVE_PERIOD;
             if !subscriber.active_until.is_some_and(is_due) {
+                // The client would otherwise send a probe, which takes more packets.
+                outbox.extend(
+                    subscriber
+                        .active_until
+                        .map(|_| (link_id, encode(&AccessMessage::Acknowledgement))),
+                );
                 continue;
             }
             subscriber.active_until.take_if(|time| *time <= now);
