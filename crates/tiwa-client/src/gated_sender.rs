@@ -106,10 +106,14 @@ impl GatedSender {
         }
         waiters.clear();
         for message in messages.drain(..) {
-            if let Ok(AccessMessage::Request { circuit_id, early_reply_bytes: 1.., .. }) =
-                decode(&message)
-            {
-                gate.record_request(circuit_id, &mut rand::rng());
+            match decode(&message) {
+                Ok(AccessMessage::Request { early_reply_bytes: 0, .. }) => {
+                    gate.record_other_request()
+                }
+                Ok(AccessMessage::Request { circuit_id, .. }) => {
+                    gate.record_request(circuit_id, &mut rand::rng())
+                }
+                _ => {}
             }
             self.0.sender.send_message(message);
         }

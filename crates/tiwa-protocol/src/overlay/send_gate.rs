@@ -53,6 +53,11 @@ impl SendGate {
         }
     }
 
+    /// Records any other request. The next message may then follow its reply instead.
+    pub fn record_other_request(&mut self) {
+        self.circuits.clear();
+    }
+
     /// Whether [`Self::record_event`] can have any effect.
     pub fn has_circuits(&self) -> bool {
         !self.circuits.is_empty()
@@ -150,6 +155,9 @@ mod tests {
     #[test]
     fn concurrent_operations_and_overdue_circuits_leave_the_gate_open() {
         assert_eq!(record_events(&mut create_gate(18, 0), EARLY, &[400; 18]), [0; 18]);
+        let mut gate = create_gate(9, 0);
+        gate.record_other_request();
+        assert_eq!(record_events(&mut gate, EARLY, &EARLY_TIMES_MS), [0; 9]);
         let mut gate = create_gate(9, 0);
         record_events(&mut gate, EARLY, &EARLY_TIMES_MS);
         assert_eq!(record_events(&mut gate, AccessEvent::Overdue, &[435]), [0]);
