@@ -28,9 +28,7 @@ use super::{
 use crate::{
     directory::{Directory, PeerId},
     placement::QUORUM,
-    register::{
-        ExpectedContent, OutgoingRequest, Request, RequestEvent, RequestTemplate, StoreRequest,
-    },
+    register::{ExpectedContent, OutgoingRequest, RequestEvent, RequestTemplate},
     time::MonotonicTime,
 };
 
@@ -119,12 +117,7 @@ impl CircuitRequest for OutgoingRequest {
                 ExpectedContent::Omitted if read.stripe_index.is_none() => Some(0),
                 _ => None,
             },
-            RequestTemplate::Complete(request) => match **request {
-                Request::Commit(StoreRequest { part: None, .. }) | Request::CheckIn { .. } => {
-                    Some(0)
-                }
-                _ => None,
-            },
+            RequestTemplate::Complete(request) => request.is_final_step().then_some(0),
         }
     }
 

@@ -58,6 +58,19 @@ impl Request {
         matches!(self, Self::Store(_) | Self::Commit(_) | Self::CheckIn { .. })
     }
 
+    /// Whether the request is a commit without a piece or a check-in, with or without an admission.
+    pub(crate) fn is_final_step(&self) -> bool {
+        match self {
+            Self::Admitted(request, _) => matches!(
+                **request,
+                WriteRequest::Commit(StoreRequest { part: None, .. }) | WriteRequest::CheckIn(..)
+            ),
+            _ => {
+                matches!(self, Self::Commit(StoreRequest { part: None, .. }) | Self::CheckIn { .. })
+            }
+        }
+    }
+
     /// Attaches `admission` to a request that can create state, and returns any other unchanged.
     pub fn with_admission(self, admission: Admission) -> Self {
         let request = match self {

@@ -11,7 +11,8 @@ use tiwa_crypto::{
     vss::{MemberIndex, THRESHOLD},
 };
 use tiwa_protocol::{
-    overlay::{PIECE_OVERHEAD_BYTES, ReplyClass, RequestClass},
+    directory::PeerId,
+    overlay::{CircuitRequest, PIECE_OVERHEAD_BYTES, ReplyClass, RequestClass},
     placement::{ConfigurationId, ShardId},
     register::*,
     release::ReleaseDraft,
@@ -48,6 +49,8 @@ fn collect_classes(
         let admission = Admission::Attestations(configuration, signatures.clone());
         for request in [request.clone(), request.with_admission(admission)] {
             requests.insert(RequestClass::for_message(encode(&request).len(), false));
+            let outgoing = OutgoingRequest::new(RequestId(0), PeerId(0), request);
+            assert_eq!(outgoing.predict_reply_bytes(), (!has_part).then_some(0));
         }
         let coefficient_commitments = Default::default();
         let surviving = Some(CarriedVersion { commit: commit.clone(), coefficient_commitments });
