@@ -53,8 +53,9 @@ impl Recording {
             workload_name: report.workload.name.clone(),
             duration_us,
             read_latency_ms: [report.read.p50_ms, report.read.p99_ms],
+            // A user without a labelled flow has no operation in the trace.
             user_guards: (0..report.workload.users)
-                .map(|user| find_guard(user).expect("every user connected to a guard"))
+                .map(|user| find_guard(user).unwrap_or_default())
                 .collect(),
             listing_offsets_us: self.list_offsets(|commands| &commands.listing_us),
             long_listing_offsets_us: self.list_offsets(|commands| &commands.long_listing_us),

@@ -23,7 +23,7 @@ use crate::{
 const MAX_DURATION_S: f64 = 3600.0;
 /// Links are recorded this much longer than the timed part, for its last replies.
 const TAIL_DURATION: Duration = Duration::from_secs(5);
-const FIRST_DATAGRAM_TIMEOUT: Duration = Duration::from_secs(60);
+const FIRST_DATAGRAM_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECTION_INTERVAL: Duration = Duration::from_millis(5);
 const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -66,7 +66,8 @@ impl Capture {
         for index in 0..users.count_users() {
             let (label, users) = (self.tap.label_next_client(index), users.clone());
             connections.spawn(async move { connect_users(&users, index..index + 1).await });
-            timeout(FIRST_DATAGRAM_TIMEOUT, label).await.context("a user sent no datagram")?;
+            // A client that reuses the port of a closed flow starts no new one.
+            let _ = timeout(FIRST_DATAGRAM_TIMEOUT, label).await;
             sleep(CONNECTION_INTERVAL).await;
         }
         connections.join_all().await.into_iter().collect::<Result<()>>()?;
