@@ -6,9 +6,9 @@ use futures_util::FutureExt;
 use tiwa_crypto::{
     keys::{RecordId, RecordKeys},
     record::Plaintext,
-    secret::Secret,
 };
 use tiwa_protocol::{
+    overlay::{GuardKey, GuardSelector},
     placement::Configuration,
     register::{
         MemberFault, Operation, Precondition, ReadHint, ReadOperation, ReadOutcome, ReadValue,
@@ -49,8 +49,7 @@ pub struct Client {
     pub(crate) scan_clock: ScanClock,
     pub(crate) link_activity: LinkActivity,
     pub(crate) busy_policy: BusyPolicy,
-    /// Selects the guards.
-    pub(crate) seed: Secret,
+    pub(crate) guard_key: GuardKey,
     pub(crate) wallet_store: Arc<dyn WalletStore>,
     pub(crate) silent_issuers: SilentIssuers,
     pub(crate) download_queue: Arc<DownloadQueue>,
@@ -112,18 +111,19 @@ impl SavedWrite {
 }
 
 impl Client {
-    /// Creates a client for the owner of `seed`, which selects the guard. It connects on first use.
+    /// Creates a client for the owner of `seed`, of which it keeps only the [`GuardKey`]. It connects on first use.
     ///
     /// # Panics
     ///
     /// Panics outside a Tokio runtime.
-    pub fn new(network: Arc<NetworkView>, seed: &Secret) -> Self {
+    pub fn new(network: Arc<NetworkView>, seed: &impl GuardSelector) -> Self {
+        let guard_key = seed.to_guard_key(network.directory());
         let (command_sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
         let (network_sender, network) = watch::channel(network);
         let finder = GuardFinder {
             network: network_sender,
-            seed: seed.clone(),
+            guard_key: guard_key.clone(),
             has_rejected_update: false.into(),
         };
         tokio::spawn(Session::new(finder, commands, clock).run());
@@ -139,7 +139,7 @@ impl Client {
             silent_issuers: SilentIssuers::default(),
             link_activity: LinkActivity::default(),
             busy_policy: BusyPolicy::default(),
-            seed: seed.clone(),
+            guard_key,
             download_queue: Arc::default(),
             operation_observer: None,
             queues_downloads: false,

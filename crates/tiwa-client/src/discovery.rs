@@ -7,10 +7,10 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use tiwa_crypto::secret::Secret;
 use tiwa_protocol::{
     directory::{Directory, Role},
     link::LinkPurpose,
+    overlay::GuardKey,
     overlay::{rank_guard_groups, rank_guards},
 };
 
@@ -41,7 +41,7 @@ pub enum Discovery {
 impl GuardFinder {
     /// Asks the addresses at which the client expects a guard, except for `silent_addresses`.
     pub async fn ask_guards(&self, silent_addresses: &[SocketAddr]) -> Discovery {
-        let mut addresses = list_guard_addresses(&self.get_network(), &self.seed);
+        let mut addresses = list_guard_addresses(&self.get_network(), &self.guard_key);
         addresses.retain(|address| !silent_addresses.contains(address));
         self.fetch_directory(self.create_search(addresses), usize::MAX).await
     }
@@ -98,13 +98,13 @@ impl GuardFinder {
 
 /// Lists the addresses at which a guard is or was, the most stable kind first. Those of the owner's
 /// group lead their kind, because each peer that is asked sees when the owner connects.
-pub fn list_guard_addresses(network: &NetworkView, seed: &Secret) -> Vec<SocketAddr> {
+pub fn list_guard_addresses(network: &NetworkView, guard_key: &GuardKey) -> Vec<SocketAddr> {
     let directory = network.directory();
     let storage_addresses: HashSet<_> = list_addresses(directory, Role::Storage).collect();
     let is_seatless = |address: &SocketAddr| !storage_addresses.contains(address);
-    let groups = rank_guard_groups(directory, seed).into_iter();
+    let groups = rank_guard_groups(directory, guard_key).into_iter();
     let stable = groups.flat_map(|group| directory.get_stable_addresses(group)).copied();
-    let ranked = rank_guards(directory, seed).into_iter().take(RANKED_GUARD_COUNT);
+    let ranked = rank_guards(directory, guard_key).into_iter().take(RANKED_GUARD_COUNT);
     let [bootstrap, guards, founders]: [Vec<_>; 3] = [
         // This list may be newer than the directory.
         network.lock_bootstrap_peers().iter().map(|peer| peer.address).collect(),

@@ -59,7 +59,8 @@ impl DownloadQueue {
         let permit_count = PERMIT_COUNT / self.lock_state().window;
         let _permits = self.permits.acquire_many(permit_count).await;
         let create_client = || {
-            Client::new(client.network(), &client.seed).with_busy_policy(client.busy_policy.clone())
+            Client::new(client.network(), &client.guard_key)
+                .with_busy_policy(client.busy_policy.clone())
         };
         let client = self.lock_state().client.get_or_insert_with(create_client).clone();
         // The time to connect says nothing about the link's bandwidth.

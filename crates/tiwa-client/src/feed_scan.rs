@@ -166,7 +166,7 @@ impl Client {
 impl Scanner<'_> {
     async fn scan_through_guards(&mut self) {
         let network = self.client.network();
-        let guard_ids = select_guards(network.directory(), &self.client.seed).into_iter();
+        let guard_ids = select_guards(network.directory(), &self.client.guard_key).into_iter();
         let mut guards: Vec<_> =
             guard_ids.filter_map(|id| network.directory().get_peer(id)).collect();
         guards.sort_by_key(|guard| guard.status != PeerStatus::Active);

@@ -5,10 +5,10 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::secret::Secret;
 use tiwa_protocol::{
     directory::{PeerId, PeerStatus},
     link::LinkPurpose,
+    overlay::GuardKey,
     overlay::select_guards,
 };
 use tokio::{
@@ -37,7 +37,7 @@ const PREFERRED_GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct GuardFinder {
     pub network: watch::Sender<Arc<NetworkView>>,
     /// Selects the guards.
-    pub seed: Secret,
+    pub guard_key: GuardKey,
     /// The client's epoch may be on a lost branch, so the next request starts at genesis.
     pub has_rejected_update: AtomicBool,
 }
@@ -97,7 +97,7 @@ impl GuardFinder {
                 Discovery::RecentDirectory => return Err(failure),
                 _ if network.proxy().is_some() => Duration::ZERO,
                 _ if failure.cause == FailureCause::NoRoute
-                    || list_guard_addresses(&network, &self.seed).len()
+                    || list_guard_addresses(&network, &self.guard_key).len()
                         >= SUFFICIENT_GUARD_COUNT =>
                 {
                     return Err(failure);
@@ -127,7 +127,7 @@ impl GuardFinder {
         let network = self.get_network();
         let get_guard = |peer_id| network.directory().get_peer(peer_id);
         let group = get_guard(guard_id)?.group;
-        let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
+        let guard_ids = select_guards(network.directory(), &self.guard_key).into_iter();
         let candidates = (guard_ids.filter(|id| !failed_guards.contains(id)).filter_map(get_guard))
             .take_while(|guard| guard.group != group)
             .filter(|it| it.is_reachable() && !search.contacted_addresses.contains(&it.address))
@@ -165,7 +165,7 @@ impl GuardFinder {
 
     fn list_guards(&self, failed_guards: &[PeerId]) -> Vec<Candidate> {
         let network = self.get_network();
-        let guard_ids = select_guards(network.directory(), &self.seed).into_iter();
+        let guard_ids = select_guards(network.directory(), &self.guard_key).into_iter();
         let mut guards: Vec<_> = guard_ids
             .filter_map(|guard_id| Some((guard_id, network.directory().get_peer(guard_id)?)))
             .collect();

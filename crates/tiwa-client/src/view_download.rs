@@ -5,10 +5,11 @@ use std::{
     time::Duration,
 };
 
-use tiwa_crypto::{encoding::encode, secret::Secret};
+use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
     directory::{PeerId, ViewDownload, ViewRequest},
     link::LinkPurpose,
+    overlay::GuardKey,
     overlay::{AccessMessage, select_guards},
 };
 use tokio::{
@@ -109,10 +110,10 @@ impl GuardFinder {
 /// Returns `network`, updated by the first of the owner's guards but `guard_id` that answers.
 pub async fn fetch_standby_view(
     network: Arc<NetworkView>,
-    seed: Secret,
+    guard_key: GuardKey,
     guard_id: PeerId,
 ) -> Option<Arc<NetworkView>> {
-    let standby_ids = select_guards(network.directory(), &seed).into_iter();
+    let standby_ids = select_guards(network.directory(), &guard_key).into_iter();
     let standbys =
         standby_ids.filter(|&id| id != guard_id).filter_map(|id| network.directory().get_peer(id));
     let candidates = (standbys.filter(|guard| guard.is_reachable()))
@@ -120,7 +121,7 @@ pub async fn fetch_standby_view(
     let mut search = PeerSearch::new(&network, candidates.collect(), LinkPurpose::Bootstrap);
     let finder = GuardFinder {
         network: watch::Sender::new(network),
-        seed,
+        guard_key,
         has_rejected_update: false.into(),
     };
     loop {

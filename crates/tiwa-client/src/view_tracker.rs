@@ -218,7 +218,7 @@ impl<Start> ViewTracker<Start> {
         }
         let query = self.standby_query.get_or_insert_with(|| {
             let query =
-                fetch_standby_view(finder.get_network(), finder.seed.clone(), self.guard_id);
+                fetch_standby_view(finder.get_network(), finder.guard_key.clone(), self.guard_id);
             timeout(STANDBY_TIMEOUT + self.link_delay, query).map(|view| view.ok()?).boxed()
         });
         let (standby_view, guard_view) = (query.await, finder.get_network());

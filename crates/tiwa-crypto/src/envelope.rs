@@ -137,9 +137,14 @@ impl FromStr for Identity {
 impl Identity {
     /// Derives the identity of the owner of `seed`.
     pub fn derive(seed: &Secret) -> Self {
+        Self::derive_text(seed).parse().expect("any 32 bytes are a key")
+    }
+
+    /// Returns the result of [`Self::derive`] as a line of an identity file.
+    pub fn derive_text(seed: &Secret) -> Zeroizing<String> {
         let secret = seed.derive_secret("tiwa/1/age-identity", &());
         let text = bech32::encode_upper::<Bech32>(IDENTITY_PREFIX, secret.expose_bytes());
-        Zeroizing::new(text.expect("32 bytes fit")).parse().expect("any 32 bytes are a key")
+        Zeroizing::new(text.expect("32 bytes fit"))
     }
 
     /// Returns the public key.

@@ -24,6 +24,7 @@ use tiwa::{
         put::{self, PutArguments},
         records::{self, GetArguments, ListArguments, MoveArguments, RemoveArguments},
         release::{self, ReleaseCommand},
+        reminders::{self, ReminderCommand},
         session::Session,
         tokens::{self, TokensArguments},
     },
@@ -87,9 +88,11 @@ enum ClientCommand {
     Demo,
     /// Create this device's state, for a new owner or from a recovery phrase
     Init(InitArguments),
-    /// Show or confirm the recovery phrase
+    /// Show, confirm or replace the recovery phrase
     #[command(subcommand)]
     Phrase(PhraseCommand),
+    /// Change this device's passphrase; without a terminal, standard input has the new one
+    Passphrase,
     /// Erase this device's keys and state; records and releases stay on the network
     Wipe,
     /// Save files or directories of up to 8 GiB, each as a record
@@ -107,6 +110,9 @@ enum ClientCommand {
     Release(ReleaseCommand),
     /// Postpone every pending release to its interval from now
     CheckIn(CheckInArguments),
+    /// Get desktop notifications of deadlines, from a user service that has no key
+    #[command(subcommand)]
+    Reminders(ReminderCommand),
     /// Show, add or refill the storage tokens that new records need
     Tokens(TokensArguments),
     /// Print the address with which others release records to you
@@ -132,7 +138,9 @@ async fn run_client_command(command: ClientCommand, session: &mut Session) -> Re
     match command {
         ClientCommand::Demo => demo::run_demo(session).await,
         ClientCommand::Init(arguments) => init::create_state(arguments, session).await,
-        ClientCommand::Phrase(command) => device::run_phrase_command(command, session),
+        ClientCommand::Phrase(command) => device::run_phrase_command(command, session).await,
+        ClientCommand::Passphrase => device::change_passphrase(session),
+        ClientCommand::Reminders(command) => reminders::run_command(command, session).await,
         ClientCommand::Wipe => device::wipe_state(session),
         ClientCommand::Put(arguments) => put::put_records(arguments, session).await,
         ClientCommand::Get(arguments) => records::get_record(arguments, session).await,

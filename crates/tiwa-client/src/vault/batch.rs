@@ -81,7 +81,7 @@ impl Vault {
     }
 
     /// Saves each content under its name. Returns false after a general failure.
-    async fn put_group(
+    pub(super) async fn put_group(
         &self,
         files: &[(usize, String, Vec<u8>)],
         options: &PutOptions,

@@ -119,6 +119,12 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// Returns a pass with the same settings, for the records of another seed.
+    pub fn fork(&self, cache: Index) -> Self {
+        let pass = Self::new(cache, self.is_check_in, self.retry_timeout, self.on_progress);
+        Self { until_ms: self.until_ms, ..pass }
+    }
+
     /// A listing changes no release, and does not retry.
     pub fn for_listing(cache: Index) -> Self {
         Self::new(cache, false, Duration::ZERO, &|_| {})
@@ -253,7 +259,7 @@ impl Vault {
         let mut report = tokio::select! {
             biased;
             never = self.pause_transfers_during_activities(&pass) => match never {},
-            report = vault.visit_releases(&pass, options.spread) => report,
+            report = Box::pin(vault.visit_releases_of_both_seeds(&pass, options.spread)) => report,
             never = pass.send_reminders(MIN_REMINDER_INTERVAL.max(options.spread / 10)) => match never {},
         };
         // The checkpoint is only a cache, and a full disk must not hide the outcome.

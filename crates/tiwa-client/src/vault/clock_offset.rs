@@ -27,7 +27,7 @@ impl ClockSample {
     }
 }
 
-fn read_device_time_ms() -> u64 {
+pub fn read_device_time_ms() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }
 

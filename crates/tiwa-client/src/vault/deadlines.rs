@@ -8,7 +8,9 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Vault, VaultError, index::Index, release_index::ReleaseEntries};
+use super::{
+    Vault, VaultError, index::Index, release_index::ReleaseEntries, state::StateDirectory,
+};
 use crate::Version;
 
 /// Holds the highest known check-in time of each release, by record index.
@@ -33,6 +35,12 @@ pub struct ApproachingDeadline {
     pub(super) interval_ms: u64,
     /// `None` for a locked release.
     pub(super) version: Option<Version>,
+}
+
+impl ApproachingDeadline {
+    pub(super) fn compute_warning_period_ms(&self) -> u64 {
+        WARNING_PERIOD_MS.max(self.interval_ms / 4)
+    }
 }
 
 /// Draws the delay of one of `release_count` check-ins, so that they do not reach their committees
@@ -165,18 +173,32 @@ impl Vault {
     /// Lists the deadlines within 24 hours or the last quarter of their interval, earliest first,
     /// without using the network.
     pub fn list_approaching_deadlines(&self) -> Result<Vec<ApproachingDeadline>, VaultError> {
+        let mut deadlines = self.list_known_deadlines()?;
+        deadlines.retain(|due| due.remaining_ms <= due.compute_warning_period_ms());
+        Ok(deadlines)
+    }
+
+    /// Lists the deadlines of every kind of release, earliest first.
+    pub(super) fn list_known_deadlines(&self) -> Result<Vec<ApproachingDeadline>, VaultError> {
         let mut deadlines = self.list_cached_deadlines(&self.state.load_releases([])?);
         deadlines.extend(self.list_cached_lock_deadlines());
-        deadlines.retain(|due| due.remaining_ms <= WARNING_PERIOD_MS.max(due.interval_ms / 4));
+        if let Some((state, unmoved_names)) = self.open_previous_state() {
+            let previous = self.list_deadlines_in(&state, &state.load_releases([])?).into_iter();
+            deadlines.extend(previous.filter(|due| unmoved_names.contains(&due.name)));
+        }
         deadlines.sort_by_key(|deadline| deadline.deadline_ms);
         Ok(deadlines)
     }
 
     /// Lists the releases in `index` that are not known to have fired.
     pub(super) fn list_cached_deadlines(&self, index: &Index) -> Vec<ApproachingDeadline> {
+        self.list_deadlines_in(&self.state, index)
+    }
+
+    fn list_deadlines_in(&self, state: &StateDirectory, index: &Index) -> Vec<ApproachingDeadline> {
         // A damaged file only makes deadlines seem earlier, so it must not stop a check-in.
         let check_in_times: BTreeMap<u64, u64> =
-            self.state.load_cache(CHECK_IN_FILE_NAME).unwrap_or_default();
+            state.load_cache(CHECK_IN_FILE_NAME).unwrap_or_default();
         let time_ms = self.estimate_network_time_ms();
         let pending = index.records.iter().filter(|(_, record)| !record.is_fired());
         let deadlines = pending.filter_map(|(record_index, record)| {

@@ -94,6 +94,12 @@ pub enum VaultError {
     /// The release index may lack a release, which a check-in key or its revocation would miss.
     #[error("the list of releases has lost entries; `tiwa release list` says what to do")]
     IncompleteReleaseIndex,
+    /// See [`super::Vault::has_previous_seed`].
+    #[error("the move to the new recovery phrase is unfinished; nothing was changed")]
+    UnfinishedSeedChange,
+    /// The record with this name did not move to the new seed.
+    #[error("cannot move {0:?}: {1}")]
+    NotMoved(String, Box<VaultError>),
     /// The owner has the most locked releases.
     #[error("an owner can have at most {MAX_LOCK_COUNT} locked releases, fired ones included")]
     TooManyLocks,
@@ -317,7 +323,7 @@ impl VaultError {
             | Self::Lost { .. }
             | Self::NoSurvivingVersion
             | Self::UnconfirmedCatalog => true,
-            Self::NameNotErased(cause) => cause.is_retryable(),
+            Self::NameNotErased(cause) | Self::NotMoved(_, cause) => cause.is_retryable(),
             _ => false,
         }
     }

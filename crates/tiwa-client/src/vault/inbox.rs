@@ -95,12 +95,8 @@ impl Vault {
         other_identities: &[Identity],
         progress: &mut ScanProgress,
     ) -> Result<Inbox, VaultError> {
-        let identities = [&[Identity::derive(&self.seed)], other_identities].concat();
-        let mut addresses: Vec<_> = identities.iter().map(Identity::to_recipient).collect();
-        addresses.sort_unstable();
-        addresses.dedup();
-        let mut file: InboxFile = self.state.load_cache(INBOX_FILE_NAME)?;
-        let Mailbox { mut cursor, envelopes } = file.remove(&addresses).unwrap_or_default();
+        let (identities, addresses) = self.list_inbox_keys(other_identities);
+        let Mailbox { mut cursor, envelopes } = self.load_mailbox(&addresses)?;
         self.client.connect().await?;
         let rollback_times_ms = self.list_rollback_times_ms();
         let stored: RollbacksFile = self.state.load_cache(ROLLBACKS_FILE_NAME).unwrap_or_default();
@@ -148,6 +144,19 @@ impl Vault {
     /// It lacks the envelopes that an older version of Tiwa found, and is empty after a disk error.
     pub fn load_release_times_ms(&self) -> BTreeMap<String, u64> {
         self.state.load_cache(TIMES_FILE_NAME).unwrap_or_default()
+    }
+
+    /// Returns the identities for which a scan opens envelopes, and their sorted addresses.
+    pub(super) fn list_inbox_keys(&self, others: &[Identity]) -> (Vec<Identity>, Vec<Recipient>) {
+        let identities =
+            [&[Identity::derive(&self.seed)], &self.list_former_identities()[..], others].concat();
+        let addresses = BTreeSet::from_iter(identities.iter().map(Identity::to_recipient));
+        (identities, addresses.into_iter().collect())
+    }
+
+    pub(super) fn load_mailbox(&self, addresses: &[Recipient]) -> Result<Mailbox, VaultError> {
+        let mut file: InboxFile = self.state.load_cache(INBOX_FILE_NAME)?;
+        Ok(file.remove(addresses).unwrap_or_default())
     }
 
     fn list_rollback_times_ms(&self) -> BTreeSet<u64> {

@@ -131,6 +131,14 @@ impl Vault {
         .await
     }
 
+    /// Marks the list of the revoked `key` as such, if that is possible.
+    pub(super) async fn end_key_list(&self, key: &CheckInWords) -> Result<(), VaultError> {
+        match self.save_key_list(key).await {
+            Err(VaultError::FrozenKeyList) => Ok(()),
+            result => result,
+        }
+    }
+
     /// Saves the list unless it matches `index`.
     pub(super) async fn repair_key_list(&self, index: &ReleaseIndex) -> Result<(), VaultError> {
         let Some(key) = &index.key_state.key else { return Ok(()) };

@@ -58,11 +58,7 @@ impl Vault {
         let mut result = self.repair_key_list(index).await;
         if let Some(key) = revoked_key {
             let (backup_result, list_result) =
-                tokio::join!(self.back_up_key_state(&index.key_state), self.save_key_list(key));
-            let list_result = list_result.or_else(|error| match error {
-                VaultError::FrozenKeyList => Ok(()),
-                error => Err(error),
-            });
+                tokio::join!(self.back_up_key_state(&index.key_state), self.end_key_list(key));
             result = result.and(backup_result).and(list_result);
         }
         let outdated = visits.iter_mut().filter(|visit| {

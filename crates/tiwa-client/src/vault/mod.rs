@@ -57,6 +57,7 @@ mod pack_reader;
 mod pack_upload;
 #[doc(hidden)]
 pub mod partial_file;
+mod passphrase;
 mod phrase;
 mod record_map;
 mod release;
@@ -68,18 +69,23 @@ mod release_plan;
 mod release_report;
 mod release_scan;
 mod release_visit;
+mod reminders;
 mod remote;
 mod rename;
 mod restoration;
 mod retry;
 #[doc(hidden)]
 pub mod root;
+mod seed_change;
+mod seed_copy;
+mod seed_retirement;
 mod seen_releases;
 mod settings;
 mod source;
 mod staging;
 #[doc(hidden)]
 pub mod state;
+mod state_swap;
 #[doc(hidden)]
 pub mod stream_root;
 mod successors;
@@ -91,6 +97,7 @@ mod update;
 mod upload;
 mod upload_base;
 mod upload_source;
+mod watcher;
 mod wipe;
 mod write;
 
@@ -126,6 +133,8 @@ pub use phrase::{
 pub use release_code::{RELEASE_CODE_WORD_COUNT, ReleaseCode, ReleaseCodeError};
 pub use release_plan::{Deadline, ReleaseChange, ReleasePlan};
 pub use release_report::{ReleaseInfo, ReleaseLock, ReleaseReport, ReleaseState};
+pub use reminders::Reminder;
+pub use seed_change::{ChangeCallback, SeedChangeProgress, SeedChangeReport};
 pub use seen_releases::{ExternalChange, ReleaseTerms};
 use serde::{Deserialize, Serialize};
 pub use source::{PathFilter, stream_reader, verify_second_pass};
@@ -137,6 +146,7 @@ pub use transfer::{Progress, ProgressCallback, TransferState};
 pub use update::{CopyUpdate, UpdateOptions};
 pub use upload::PutOptions;
 pub use upload_source::StreamEntry;
+pub use watcher::Watcher;
 
 use crate::{
     Client, MemberFault, NetworkView, SaveProof, Secret, Version,
@@ -308,6 +318,7 @@ impl Vault {
             deadlines::CHECK_IN_FILE_NAME,
             lock_list::LOCKS_FILE_NAME,
             seen_releases::SEEN_RELEASES_FILE_NAME,
+            seed_change::CHANGE_FILE_NAME,
             successors::SUCCESSORS_FILE_NAME,
         ] {
             state.copy_into_memory(&self.state, file_name);
@@ -382,11 +393,11 @@ impl Vault {
     }
 
     /// Waits for saved writes to reach their remaining members, and stores the latest verified
-    /// directory. A program calls this before it exits. An error affects no record.
+    /// directory and any reminders. A program calls this before it exits. An error affects no record.
     pub async fn close(&self) -> Result<(), VaultError> {
         self.client.close().await;
         self.state.restore_phrase_marker();
-        self.state.save_network(&self.network())
+        self.state.save_network(&self.network()).and(self.update_reminders())
     }
 
     fn lock_faults(&self) -> MutexGuard<'_, BTreeSet<MemberFault>> {

@@ -212,6 +212,7 @@ impl Vault {
         name: &str,
     ) -> Result<UnfiredContent, VaultError> {
         let name = normalize_name(name)?;
+        self.check_release_moved(&name)?;
         let record_index = derive_record_index(&self.seed, &name);
         let mut index = self.state.load_index()?;
         let cached = index.records.get(&record_index);

@@ -131,7 +131,7 @@ impl Vault {
     /// Lists the releases with their deadlines. This is not a check-in.
     pub async fn list_releases(&self) -> Result<ReleaseReport, VaultError> {
         let pass = Pass::for_listing(self.state.load_releases([])?);
-        Ok(self.visit_releases(&pass, Duration::ZERO).await)
+        Ok(Box::pin(self.visit_releases_of_both_seeds(&pass, Duration::ZERO)).await)
     }
 
     /// Lists the releases as this device last saw them, without using the network. One may since have

@@ -79,7 +79,7 @@ impl StateDirectory {
         }
     }
 
-    fn update_settings(&self, update: impl Fn(&mut Settings)) -> Result<(), VaultError> {
+    pub(super) fn update_settings(&self, update: impl Fn(&mut Settings)) -> Result<(), VaultError> {
         self.update_cache(SETTINGS_FILE_NAME, update).map(drop)
     }
 }

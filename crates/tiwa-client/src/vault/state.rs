@@ -1,6 +1,6 @@
 //! The encrypted files in a vault's directory.
 //!
-//! `identity` is written once, so no later failure can damage the seed. `index` and `checkpoint`
+//! `identity` changes only with the passphrase or the seed. It, `index` and `checkpoint`
 //! are replaced atomically, so readers take no lock. `index.lock` is never held across a network
 //! wait.
 
@@ -30,6 +30,7 @@ use super::{
     index_file::IndexBase,
     index_lock::IndexLock,
     settings::{SETTINGS_FILE_NAME, Settings},
+    state_swap::{complete_swap, has_unfinished_swap, replace_identity_file},
     wipe::is_state_file,
 };
 use crate::Secret;
@@ -85,6 +86,26 @@ pub struct StateDirectory {
     pub(super) index_base: Mutex<Arc<IndexBase>>,
     /// If present, it holds the files by name, and `path` is not used.
     memory: Option<Mutex<BTreeMap<String, Vec<u8>>>>,
+    /// If present, that state's tokens are used instead.
+    pub(super) wallet_owner: Option<Arc<Self>>,
+}
+
+fn seal_identity(
+    identity: &Identity,
+    passphrase: &str,
+    salt: [u8; 16],
+) -> Result<EncodedIdentity, VaultError> {
+    let key = derive_passphrase_key(passphrase, &salt)?;
+    if passphrase.trim().nfkc().count() < MIN_PASSPHRASE_CHARACTERS {
+        return Err(VaultError::ShortPassphrase);
+    }
+    let ciphertext = key.seal_message(&[], &Zeroizing::new(encode(identity)), &mut rand::rng());
+    Ok(EncodedIdentity::V1 { salt, ciphertext })
+}
+
+/// Takes the index lock of the state in `path`, without its key.
+pub(super) fn lock_directory(path: &Path) -> Result<IndexLock, VaultError> {
+    StateDirectory::new(path, &Secret::from_bytes([0; 32])).lock_index()
 }
 
 fn derive_passphrase_key(passphrase: &str, salt: &[u8; 16]) -> Result<AeadKey, VaultError> {
@@ -142,11 +163,7 @@ impl StateDirectory {
         proxy: Option<SocketAddr>,
     ) -> Result<Self, VaultError> {
         let salt = rand::random();
-        let key = derive_passphrase_key(passphrase, &salt)?;
-        if passphrase.trim().nfkc().count() < MIN_PASSPHRASE_CHARACTERS {
-            return Err(VaultError::ShortPassphrase);
-        }
-        let ciphertext = key.seal_message(&[], &Zeroizing::new(encode(identity)), &mut rand::rng());
+        let sealed = seal_identity(identity, passphrase, salt)?;
         prepare_state_directory(path).map_err(VaultError::for_path(path))?;
         let state = Self::new(path, &identity.seed);
         let _lock = state.lock_index()?;
@@ -155,11 +172,15 @@ impl StateDirectory {
         }
         state.store_cache(SETTINGS_FILE_NAME, &Settings::new(proxy))?;
         state.restore_phrase_marker();
-        state.write_file(IDENTITY_FILE_NAME, &EncodedIdentity::V1 { salt, ciphertext })?;
+        state.write_file(IDENTITY_FILE_NAME, &sealed)?;
         Ok(Self { identity_salt: Some(salt), ..state })
     }
 
     pub fn open(path: &Path, passphrase: &str) -> Result<(Self, Identity), VaultError> {
+        if has_unfinished_swap(path) && Self::exists(path) {
+            let _lock = lock_directory(path)?;
+            complete_swap(path).map_err(VaultError::for_path(path))?;
+        }
         let identity_path = path.join(IDENTITY_FILE_NAME);
         let bytes = read_optional_file(&identity_path)?
             .ok_or_else(|| VaultError::NotInitialized(path.to_owned()))?;
@@ -170,6 +191,38 @@ impl StateDirectory {
             .map_err(|_| VaultError::WrongPassphrase(identity_path.clone()))?;
         let identity: Identity = decode(&Zeroizing::new(plaintext)).map_err(to_unreadable)?;
         Ok((Self { identity_salt: Some(salt), ..Self::new(path, &identity.seed) }, identity))
+    }
+
+    /// Encrypts `identity` again. The salt stays, so that open vaults do not count as wiped.
+    pub(super) fn store_identity(
+        &self,
+        identity: &Identity,
+        passphrase: &str,
+    ) -> Result<(), VaultError> {
+        let sealed = seal_identity(identity, passphrase, self.identity_salt.unwrap_or_default())?;
+        let _lock = self.lock_index()?;
+        replace_identity_file(&self.path, &encode(&sealed))
+            .map_err(VaultError::for_path(&self.path))
+    }
+
+    /// Returns this state of `seed`, after its files have moved to `path`.
+    pub(super) fn relocate(&self, path: &Path, seed: &Secret) -> Self {
+        Self { identity_salt: self.identity_salt, ..Self::new(path, seed) }
+    }
+
+    /// Encrypts a file for `target`, which has another seed, unless it is absent or damaged.
+    pub(super) fn copy_cache(&self, target: &Self, file_name: &str) -> Result<(), VaultError> {
+        let (bytes, label) =
+            (read_optional_file(&self.path.join(file_name))?, file_name.as_bytes());
+        if let Some(Ok(EncodedCache::V1 { ciphertext })) = bytes.map(|bytes| decode(&bytes))
+            && let Ok(plaintext) =
+                self.index_key.open_message(label, &ciphertext).map(Zeroizing::new)
+        {
+            let ciphertext =
+                target.index_key.seal_message(label, &plaintext, &mut rand::rng()).into();
+            target.write_file(file_name, &EncodedCache::V1 { ciphertext })?;
+        }
+        Ok(())
     }
 
     /// Creates a state that never uses the disk. It has no lock files, so it cannot create names.
@@ -189,7 +242,7 @@ impl StateDirectory {
         }
     }
 
-    fn new(path: &Path, seed: &Secret) -> Self {
+    pub(super) fn new(path: &Path, seed: &Secret) -> Self {
         let index_key = AeadKey::new(&seed.derive_secret("tiwa/1/index-key", &()));
         Self {
             path: path.to_owned(),
@@ -198,6 +251,7 @@ impl StateDirectory {
             has_lock_timed_out: false.into(),
             index_base: Mutex::default(),
             memory: None,
+            wallet_owner: None,
         }
     }
 

@@ -5,18 +5,20 @@ use tiwa_protocol::token::MAX_BATCH_SIZE;
 use super::{Vault, VaultError, state::StateDirectory};
 use crate::{ClientError, Invitation, TokenBalance, TokenError, Wallet, WalletStore};
 
-const WALLET_FILE_NAME: &str = "wallet";
+pub const WALLET_FILE_NAME: &str = "wallet";
 /// Enough for about 400 MB. The rest stays on the invitation, for other devices or after a loss.
 const REFILL_TARGET_COUNT: usize = 18 * MAX_BATCH_SIZE;
 
 impl WalletStore for StateDirectory {
     fn update_wallet(&self, update: &dyn Fn(&mut Wallet)) -> Result<Wallet, TokenError> {
-        self.update_cache(WALLET_FILE_NAME, update).map_err(|error| {
-            TokenError::WalletUnavailable(match &error {
-                VaultError::Io { source, .. } => format!("{error}: {source}"),
-                _ => format!("{error}; move that file away, and add your invitation again"),
-            })
-        })
+        self.wallet_owner.as_deref().unwrap_or(self).update_cache(WALLET_FILE_NAME, update).map_err(
+            |error| {
+                TokenError::WalletUnavailable(match &error {
+                    VaultError::Io { source, .. } => format!("{error}: {source}"),
+                    _ => format!("{error}; move that file away, and add your invitation again"),
+                })
+            },
+        )
     }
 }
 

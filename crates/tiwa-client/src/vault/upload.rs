@@ -167,7 +167,7 @@ impl Vault {
         self.put_content(name, source, &mode.into(), on_progress).await
     }
 
-    async fn put_content(
+    pub(super) async fn put_content(
         &self,
         name: &str,
         mut source: UploadSource<'_>,

@@ -21,6 +21,7 @@ use super::{
     partial_file::is_partial_file,
     staging::{erase_staging_directory, find_staging_directory, read_link_target},
     state::{IDENTITY_FILE_NAME, INDEX_LOCK_FILE_NAME, is_identity_file},
+    state_swap::wipe_subdirectories,
 };
 
 /// With or without `.lock`.
@@ -38,6 +39,7 @@ const STATE_FILE_STEMS: &[&str] = &[
     "clock",
     "directory-download",
     "exposure",
+    "former-identities",
     "identity",
     "inbox",
     "inbox-times",
@@ -50,11 +52,13 @@ const STATE_FILE_STEMS: &[&str] = &[
     "manifest-nodes",
     "index",
     "index-changes",
+    "phrase-change",
     "phrase-unconfirmed",
     "recovered",
     "recovered-counters",
     "recovery-pending",
     "releases",
+    "reminders",
     "settings",
     "successors",
     "wallet",
@@ -103,7 +107,7 @@ impl Vault {
         // download can still create the target of an output link.
         file_names.sort_by_key(|name| (name == INDEX_LOCK_FILE_NAME, is_output_link(name)));
         let mut has_remaining_state = !failures.is_empty();
-        failures.extend(target_failure);
+        failures.extend(target_failure.into_iter().chain(wipe_subdirectories(directory)));
         for file_name in file_names {
             let path = directory.join(&file_name);
             let result = if file_name == INDEX_LOCK_FILE_NAME && has_remaining_state {
@@ -150,19 +154,20 @@ fn erase_linked_identity(target: &Path) -> io::Result<()> {
 /// Overwrites and removes `path`, unless it is a directory or absent. It also removes a file that it
 /// cannot overwrite.
 pub fn erase_file(path: &Path) -> io::Result<()> {
-    let overwrite_file = |byte_count| {
-        let mut file = File::options().write(true).open(path)?;
-        io::copy(&mut io::repeat(0).take(byte_count), &mut file)?;
-        file.sync_all()
-    };
     let result = match path.symlink_metadata() {
         Ok(metadata) if metadata.is_dir() => return Ok(()),
-        Ok(metadata) if metadata.is_file() => overwrite_file(metadata.len()),
+        Ok(metadata) if metadata.is_file() => {
+            File::options().write(true).open(path).and_then(|mut file| overwrite_file(&mut file))
+        }
         result => result.map(drop),
     };
+    ignore_errors(fs::remove_file(path), &[NotFound]).and(ignore_errors(result, &[NotFound]))
+}
+
+pub fn overwrite_file(file: &mut File) -> io::Result<()> {
+    let result = io::copy(&mut io::repeat(0).take(file.metadata()?.len()), file);
     // An overwrite that needs free space is copy-on-write, and would not reach the old blocks.
-    let result = ignore_errors(result, &[NotFound, StorageFull, QuotaExceeded]);
-    ignore_errors(fs::remove_file(path), &[NotFound]).and(result)
+    ignore_errors(result.and_then(|_| file.sync_all()), &[StorageFull, QuotaExceeded])
 }
 
 pub fn ignore_errors(result: io::Result<()>, kinds: &[io::ErrorKind]) -> io::Result<()> {

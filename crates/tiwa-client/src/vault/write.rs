@@ -538,6 +538,9 @@ impl Vault {
         mode: PutMode,
         has_content: bool,
     ) -> Result<WriteBase, VaultError> {
+        if mode == PutMode::Overwrite {
+            self.check_release_moved(name)?;
+        }
         let record_index = derive_record_index(&self.seed, name);
         let (index, is_confirmed) = match self.refresh_records(vec![record_index]).await {
             Err(error)

@@ -18,9 +18,31 @@ const GUARDS_PER_CLIENT: usize = 3;
 /// The last standby is from another group, so that one group's outage does not cut users off.
 const MAX_GUARDS_PER_GROUP: usize = 2;
 
+/// Selects the guards of one owner on one network, and opens nothing.
+#[derive(Clone)]
+pub struct GuardKey(Secret);
+
+/// An owner's seed, or its [`GuardKey`].
+pub trait GuardSelector {
+    /// Returns the key for the network of `directory`.
+    fn to_guard_key(&self, directory: &Directory) -> GuardKey;
+}
+
+impl GuardSelector for Secret {
+    fn to_guard_key(&self, directory: &Directory) -> GuardKey {
+        GuardKey(self.derive_secret("tiwa/1/guards", &directory.network_id()))
+    }
+}
+
+impl GuardSelector for GuardKey {
+    fn to_guard_key(&self, _directory: &Directory) -> GuardKey {
+        self.clone()
+    }
+}
+
 /// Returns the guard of the owner of `seed`, and then its standbys. All of an owner's devices get the
 /// same list without storing it.
-pub fn select_guards(directory: &Directory, seed: &Secret) -> Vec<PeerId> {
+pub fn select_guards(directory: &Directory, seed: &impl GuardSelector) -> Vec<PeerId> {
     let ranking = rank_guards(directory, seed);
     let groups = ranking.chunk_by(|left, right| left.1.group == right.1.group);
     let preferred = groups.clone().flat_map(|guards| guards.iter().take(MAX_GUARDS_PER_GROUP));
@@ -29,7 +51,10 @@ pub fn select_guards(directory: &Directory, seed: &Secret) -> Vec<PeerId> {
 }
 
 /// Orders all guards by [`rank_guard_groups`]. In each group the active ones are first.
-pub fn rank_guards<'a>(directory: &'a Directory, seed: &Secret) -> Vec<(PeerId, &'a PeerInfo)> {
+pub fn rank_guards<'a>(
+    directory: &'a Directory,
+    seed: &impl GuardSelector,
+) -> Vec<(PeerId, &'a PeerInfo)> {
     let key = derive_guard_key(directory, seed);
     let mut ranking = rank_peers(directory, Role::Guard, &key);
     let groups = rank_groups(directory, &key, &ranking);
@@ -40,13 +65,13 @@ pub fn rank_guards<'a>(directory: &'a Directory, seed: &Secret) -> Vec<(PeerId, 
 }
 
 /// Orders all groups for the owner of `seed`. Those without an active guard are last.
-pub fn rank_guard_groups(directory: &Directory, seed: &Secret) -> Vec<GroupId> {
+pub fn rank_guard_groups(directory: &Directory, seed: &impl GuardSelector) -> Vec<GroupId> {
     let guards = Vec::from_iter(directory.iter_peers_with_role(Role::Guard));
     rank_groups(directory, &derive_guard_key(directory, seed), &guards)
 }
 
-fn derive_guard_key(directory: &Directory, seed: &Secret) -> Digest {
-    Digest(*seed.derive_secret("tiwa/1/guards", &directory.network_id()).expose_bytes())
+fn derive_guard_key(directory: &Directory, seed: &impl GuardSelector) -> Digest {
+    Digest(*seed.to_guard_key(directory).0.expose_bytes())
 }
 
 /// Weighted rendezvous hashing: a group is first for its share of the guards, so all guards have equal
@@ -91,7 +116,7 @@ mod tests {
         (0..owner_count).map(|_| Secret::generate(&mut model.rng)).collect()
     }
 
-    fn list_groups(directory: &Directory, seed: &Secret) -> Vec<GroupId> {
+    fn list_groups(directory: &Directory, seed: &impl GuardSelector) -> Vec<GroupId> {
         let guards = select_guards(directory, seed).into_iter();
         guards.map(|peer_id| directory.get_peer(peer_id).unwrap().group).collect()
     }

@@ -64,7 +64,7 @@ pub use frame_codec::{FrameCodec, FrameError};
 pub use frame_sender::ReservedCells;
 pub use guard::Guard;
 pub use guard_client::HEARTBEAT_INTERVAL;
-pub use guard_selection::{rank_guard_groups, rank_guards, select_guards};
+pub use guard_selection::{GuardKey, GuardSelector, rank_guard_groups, rank_guards, select_guards};
 pub use heartbeat::Heartbeat;
 pub use link_monitor::LinkReport;
 pub use link_rates::{CoreShape, MIN_CORE_MULTIPLE};

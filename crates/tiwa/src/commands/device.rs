@@ -1,4 +1,4 @@
-//! `tiwa phrase` and `tiwa wipe`.
+//! `tiwa phrase`, `tiwa passphrase` and `tiwa wipe`.
 
 use std::io::{IsTerminal, stdin};
 
@@ -8,8 +8,10 @@ use tiwa_client::Vault;
 
 use super::{
     failure::UsageError,
-    input::{ask_confirmation, read_recovery_phrase},
+    input::{ask_confirmation, read_next_passphrase, read_recovery_phrase},
     output::{Report, print_progress},
+    phrase_change::replace_phrase,
+    reminders::remove_service,
     session::{Session, get_state_directory},
 };
 
@@ -22,13 +24,14 @@ pub enum PhraseCommand {
     Show,
     /// Check your copy of the recovery phrase, read from standard input
     Confirm,
+    /// Move all records and releases to a new phrase, and delete the old ones; repeat it to resume
+    Replace,
 }
 
-pub fn run_phrase_command(command: PhraseCommand, session: &mut Session) -> Result<Report> {
-    let vault = session.open_vault()?;
+pub async fn run_phrase_command(command: PhraseCommand, session: &mut Session) -> Result<Report> {
     match command {
         PhraseCommand::Show => {
-            let phrase = vault.get_unconfirmed_phrase()?;
+            let phrase = session.open_vault()?.get_unconfirmed_phrase()?;
             let phrase =
                 phrase.context("the recovery phrase is confirmed, and is no longer shown")?;
             Ok(Report {
@@ -37,10 +40,22 @@ pub fn run_phrase_command(command: PhraseCommand, session: &mut Session) -> Resu
             })
         }
         PhraseCommand::Confirm => {
-            confirm_phrase(vault)?;
+            confirm_phrase(session.open_vault()?)?;
             Ok(Report::from_json(json!({ "confirmed": true })))
         }
+        PhraseCommand::Replace => Box::pin(replace_phrase(session)).await,
     }
+}
+
+pub fn change_passphrase(session: &mut Session) -> Result<Report> {
+    // A wrong passphrase fails before the new one is typed.
+    let (vault, passphrase) = session.open_vault_with_passphrase()?;
+    Vault::change_passphrase(vault.get_directory(), &passphrase, &read_next_passphrase()?)?;
+    print_progress(
+        "The passphrase of this device is changed. A copy of its state still opens with the old one; \
+         if someone may have such a copy, run `tiwa phrase replace`.",
+    );
+    Ok(Report::from_json(json!({ "changed": true })))
 }
 
 /// Reads the recovery phrase from standard input, and records that it is the vault's.
@@ -63,7 +78,11 @@ pub fn wipe_state(session: &Session) -> Result<Report> {
         }
         ask_confirmation(&format!("{EFFECT}\nErase the keys and the state in {directory:?}?"))?;
     }
-    Vault::wipe(&directory).context("the wipe is NOT complete")?;
+    let result = Vault::wipe(&directory);
+    if let Err(error) = remove_service(&directory) {
+        print_progress(&format!("warning: {error:#}"));
+    }
+    result.context("the wipe is NOT complete")?;
     print_progress(&format!("Wiped {directory:?}. {EFFECT}"));
     print_progress("Your original files and finished downloads are NOT wiped.");
     if directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {

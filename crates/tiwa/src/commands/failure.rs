@@ -94,6 +94,9 @@ pub fn classify_error(error: &anyhow::Error) -> Failure {
         Some(VaultError::UnknownCheckInKey | VaultError::RevokedCheckInKey) => {
             (EXIT_ERROR, "wrong_key", "the owner gets the current key with `tiwa release key`")
         }
+        Some(VaultError::UnfinishedSeedChange) => {
+            (EXIT_ERROR, "unfinished_move", "finish it with `tiwa phrase replace`, and repeat this")
+        }
         Some(error) if is_release_suspended(error) => (
             EXIT_RETRYABLE,
             "lost",

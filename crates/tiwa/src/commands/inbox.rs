@@ -18,6 +18,7 @@ use tiwa_client::{
 use zeroize::Zeroizing;
 
 use super::{
+    arrival_command::ArrivalCommand,
     cluster::listen_for_termination,
     collection_queue::CollectionQueue,
     contacts::ContactList,
@@ -42,6 +43,9 @@ pub struct InboxArguments {
     /// Keep collecting until interrupted
     #[arg(long)]
     watch: bool,
+    /// Run this shell command for each arrival, with its JSON on standard input and TIWA_RELEASE_DIRECTORY set
+    #[arg(long = "exec", value_name = "COMMAND")]
+    command: Option<String>,
     /// Also collect for the keys in this file, as age-keygen writes it
     #[arg(long = "identity", short, value_name = "FILE")]
     identity_files: Vec<PathBuf>,
@@ -79,6 +83,7 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
         output_directory: arguments.output_directory,
         requested_ids: arguments.requested_ids,
         reserved_bytes: AtomicU64::new(0),
+        arrival_command: ArrivalCommand::start(arguments.command),
     };
     let mut collections = Collections {
         queue: CollectionQueue::new(),
@@ -90,6 +95,7 @@ pub async fn collect_releases(arguments: InboxArguments, session: &mut Session) 
     if !arguments.watch {
         let outcome = collector.collect_new_releases(&mut collections, false).await?;
         drop(collections);
+        collector.arrival_command.wait_until_idle().await;
         if outcome.report.text.is_empty() && outcome.error.is_none() {
             print_progress("Nothing has been released to you.");
         }
@@ -110,6 +116,7 @@ struct Collector<'a> {
     output_directory: PathBuf,
     requested_ids: Vec<String>,
     reserved_bytes: AtomicU64,
+    arrival_command: ArrivalCommand,
 }
 
 /// What outlasts one scan.
@@ -214,6 +221,7 @@ impl Collector<'_> {
                     } else {
                         reported_ids.insert(id);
                     }
+                    self.arrival_command.add_release(&json);
                     rows.push(json);
                 }
                 Err(cause) => {

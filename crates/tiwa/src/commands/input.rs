@@ -52,6 +52,19 @@ pub fn read_new_passphrase() -> Result<Zeroizing<String>> {
     Ok(passphrase)
 }
 
+/// Reads a device's next passphrase: twice from the terminal, or else from standard input.
+pub fn read_next_passphrase() -> Result<Zeroizing<String>> {
+    if !stdin().is_terminal() {
+        return read_passphrase_line(stdin()).context("cannot read the new passphrase");
+    }
+    let passphrase = prompt_passphrase("New passphrase: ")?;
+    ensure!(
+        prompt_passphrase("Repeat the new passphrase: ")? == passphrase,
+        "the two passphrases differ; nothing was changed"
+    );
+    Ok(passphrase)
+}
+
 fn prompt_passphrase(prompt: &str) -> Result<Zeroizing<String>> {
     rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(|| {
         format!(
@@ -61,8 +74,12 @@ fn prompt_passphrase(prompt: &str) -> Result<Zeroizing<String>> {
 }
 
 fn read_passphrase_file(path: &Path) -> Result<Zeroizing<String>> {
+    read_passphrase_line(File::open(path)?)
+}
+
+fn read_passphrase_line(reader: impl Read) -> Result<Zeroizing<String>> {
     let mut text = Zeroizing::new(String::with_capacity(MAX_TEXT_BYTES + 1));
-    File::open(path)?.take(MAX_TEXT_BYTES as u64 + 1).read_to_string(&mut text)?;
+    reader.take(MAX_TEXT_BYTES as u64 + 1).read_to_string(&mut text)?;
     ensure!(text.len() <= MAX_TEXT_BYTES, "the file exceeds {MAX_TEXT_BYTES} bytes");
     let passphrase = text.trim_start_matches('\u{feff}').trim();
     ensure!(

@@ -1,5 +1,6 @@
 //! The subcommands, and the input and output that they share.
 
+mod arrival_command;
 pub mod check_in;
 pub mod check_in_key;
 pub mod cluster;
@@ -17,6 +18,7 @@ mod input;
 pub mod manual;
 pub mod operator;
 pub mod output;
+pub mod phrase_change;
 pub mod profile;
 mod progress;
 pub mod put;
@@ -24,6 +26,7 @@ pub mod records;
 pub mod release;
 pub mod release_lock;
 mod release_terms;
+pub mod reminders;
 pub mod session;
 pub mod tokens;
 

@@ -8,6 +8,7 @@ use tiwa_client::{
     vault::{ApproachingDeadline, VaultError},
 };
 use tokio::time::Instant;
+use zeroize::Zeroizing;
 
 use super::{
     consent::attach_consent_prompt,
@@ -68,11 +69,22 @@ impl Session {
 
     /// Reads the passphrase and unlocks the user's vault.
     pub fn open_vault(&mut self) -> Result<&Vault> {
+        let (vault, _) = self.open_vault_with_passphrase()?;
+        if vault.has_previous_seed() || vault.has_next_seed() {
+            print_progress(
+                "warning: the move to a new recovery phrase is unfinished; run `tiwa phrase replace`",
+            );
+        }
+        Ok(vault)
+    }
+
+    pub fn open_vault_with_passphrase(&mut self) -> Result<(&Vault, Zeroizing<String>)> {
         let directory = get_state_directory()?;
         if !Vault::exists(&directory) {
             return Err(VaultError::NotInitialized(directory).into());
         }
-        Ok(self.set_vault(Vault::open(&directory, &read_passphrase()?)?))
+        let passphrase = read_passphrase()?;
+        Ok((self.set_vault(Vault::open(&directory, &passphrase)?), passphrase))
     }
 
     /// Applies `--proxy` and `--yes`, and keeps `vault`, so that it is closed and its faults are
@@ -99,7 +111,9 @@ impl Session {
         }
         if let Err(error) = vault.close().await {
             let error = anyhow::Error::from(error);
-            print_progress(&format!("warning: the directory checkpoint was not saved: {error:#}"));
+            print_progress(&format!(
+                "warning: the directory checkpoint or the reminders were not saved: {error:#}"
+            ));
         }
     }
 

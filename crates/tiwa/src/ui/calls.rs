@@ -8,12 +8,16 @@ use tiwa_client::{
     Vault,
     vault::{ReleaseCode, SignedGenesis, parse_recovery_phrase},
 };
+use tokio::task::spawn_blocking;
 
 use super::{
     check_in::{dismiss_outcome, run_check_in, run_key_check_in},
     consent::{ReleaseWarning, attach_consent, request_missing_consent},
     desktop::open_with_default_application,
     inbox::mark_read,
+    phrase_change::{
+        self, confirm_next_phrase, finish_phrase_change, prepare_phrase, switch_phrase,
+    },
     release_plans::{PlanRequest, plan_release, set_release},
     releases::{describe_cached_releases, dismiss_change, publish_report, remove_change},
     transfers::{ContentSource, list_files, match_exclusions, read_text},
@@ -28,6 +32,7 @@ use crate::commands::{
     records::describe_record,
     release::cancel_ordinary_release,
     release_lock::cancel_locked_release,
+    reminders::{disable_reminders, enable_reminders},
     tokens::redeem_invitation,
 };
 
@@ -36,6 +41,13 @@ use crate::commands::{
 pub enum VaultCall {
     GetUnconfirmedPhrase,
     ConfirmPhrase { phrase: SecretText },
+    ChangePassphrase { passphrase: SecretText, new_passphrase: SecretText },
+    PreparePhrase { passphrase: SecretText },
+    ConfirmNextPhrase { phrase: SecretText },
+    SwitchPhrase { accepted_warnings: Vec<String> },
+    FinishPhraseChange { accepted_warnings: Vec<String> },
+    DismissPhraseChange,
+    SetReminders { is_enabled: bool },
     ListRecords { listing: Listing },
     HasNewNames,
     ReadText { source: ContentSource },
@@ -113,6 +125,28 @@ async fn dispatch_call(unlocked: &UnlockedVault, call: VaultCall) -> Result<Valu
         VaultCall::ConfirmPhrase { phrase } => {
             vault.confirm_phrase(&parse_recovery_phrase(&phrase.0)?)?
         }
+        VaultCall::ChangePassphrase { passphrase, new_passphrase } => {
+            let directory = vault.get_directory().to_owned();
+            spawn_blocking(move || {
+                Vault::change_passphrase(&directory, &passphrase.0, &new_passphrase.0)
+            })
+            .await??
+        }
+        VaultCall::PreparePhrase { passphrase } => {
+            return prepare_phrase(unlocked, passphrase).await;
+        }
+        VaultCall::ConfirmNextPhrase { phrase } => confirm_next_phrase(unlocked, &phrase)?,
+        VaultCall::SwitchPhrase { accepted_warnings } => {
+            switch_phrase(unlocked, &attach_consent(vault, accepted_warnings)).await?
+        }
+        VaultCall::FinishPhraseChange { accepted_warnings } => {
+            finish_phrase_change(unlocked, &attach_consent(vault, accepted_warnings)).await?
+        }
+        VaultCall::DismissPhraseChange => {
+            unlocked.publish_field(phrase_change::STATUS_FIELD, Value::Null)
+        }
+        VaultCall::SetReminders { is_enabled: true } => enable_reminders(vault)?,
+        VaultCall::SetReminders { is_enabled: false } => disable_reminders(vault.get_directory())?,
         VaultCall::ListRecords { listing } => return list_records(vault, listing).await,
         VaultCall::HasNewNames => return Ok(json!(vault.has_new_names().await?)),
         VaultCall::ReadText { source } => return read_text(vault, &source).await,

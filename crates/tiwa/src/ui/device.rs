@@ -17,11 +17,13 @@ use tokio::{
 
 use super::{
     check_in::run_key_check_in,
+    idle::{self, ActivityTime, create_watcher, run_watcher},
     presence::PagePresence,
     unlocked::{LockedError, UnlockedVault},
 };
 use crate::commands::{
     profile::SecretText,
+    reminders::remove_service,
     tokens::{check_invitation, redeem_invitation},
 };
 
@@ -38,6 +40,7 @@ pub enum DeviceCall {
     Wipe,
     Quit,
     ClosePage,
+    ReportActivity,
 }
 
 #[derive(Deserialize)]
@@ -69,6 +72,9 @@ pub struct Device {
     pub status: watch::Sender<Value>,
     /// Locked vaults that still wait for the network. They must not delay an unlock or a wipe.
     closing_vaults: Mutex<JoinSet<()>>,
+    /// Has the task of [`run_watcher`] while the vault is locked for being idle.
+    watcher: Mutex<JoinSet<()>>,
+    last_activity: watch::Sender<ActivityTime>,
     pub pages: PagePresence,
     /// A secret that pages only receive. It tells them that no other program has taken the port.
     pub server_id: String,
@@ -88,6 +94,8 @@ impl Device {
             unlocked: Mutex::default(),
             status: watch::Sender::default(),
             closing_vaults: Mutex::default(),
+            watcher: Mutex::default(),
+            last_activity: watch::Sender::new(ActivityTime::now()),
             pages: PagePresence::default(),
             server_id: hex::encode(rand::random::<[u8; 16]>()),
             quit_request: Notify::new(),
@@ -147,7 +155,9 @@ impl Device {
                 let directory = self.state_directory.clone();
                 let vault =
                     spawn_blocking(move || Vault::open(&directory, &passphrase.0)).await??;
-                *unlocked = Some(self.start_vault(self.apply_proxy(vault, proxy)?));
+                let vault = self.apply_proxy(vault, proxy)?;
+                self.stop_watcher().await;
+                *unlocked = Some(self.start_vault(vault));
             }
             DeviceCall::Lock => self.close_vault(unlocked).await,
             DeviceCall::Wipe => {
@@ -155,10 +165,15 @@ impl Device {
                     unlocked.stop_tasks().await;
                 }
                 self.closing_vaults.lock().await.shutdown().await;
-                Vault::wipe(&self.state_directory)?;
+                self.stop_watcher().await;
+                let result = Vault::wipe(&self.state_directory);
+                let service_result = remove_service(&self.state_directory);
+                result?;
+                service_result?;
             }
             DeviceCall::Quit => self.quit_request.notify_one(),
             DeviceCall::ClosePage => self.pages.record_closing(),
+            DeviceCall::ReportActivity => _ = self.last_activity.send_replace(ActivityTime::now()),
         }
         Ok(())
     }
@@ -217,10 +232,12 @@ impl Device {
     }
 
     fn start_vault(&self, vault: Vault) -> Arc<UnlockedVault> {
+        self.last_activity.send_replace(ActivityTime::now());
         UnlockedVault::start(vault, self.output_directory.clone(), self.status.clone())
     }
 
     async fn close_vault(&self, unlocked: &mut Option<Arc<UnlockedVault>>) {
+        self.stop_watcher().await;
         let Some(unlocked) = unlocked.take() else { return };
         unlocked.stop_tasks().await;
         let mut closing_vaults = self.closing_vaults.lock().await;
@@ -229,22 +246,53 @@ impl Device {
         closing_vaults.spawn(async move { drop(unlocked.vault.close().await) });
     }
 
+    async fn stop_watcher(&self) {
+        self.watcher.lock().await.shutdown().await;
+        self.status.send_if_modified(|status| !status[idle::STATUS_FIELD].take().is_null());
+    }
+
     fn publish_locked_status(&self) {
+        let watch = self.status.borrow()[idle::STATUS_FIELD].clone();
         let state = if Vault::exists(&self.state_directory) { "locked" } else { "uninitialized" };
         let has_unconfirmed_phrase = Vault::has_unconfirmed_phrase(&self.state_directory);
         self.status.send_replace(
-            json!({ "state": state, "has_unconfirmed_phrase": has_unconfirmed_phrase }),
+            json!({ "state": state, "has_unconfirmed_phrase": has_unconfirmed_phrase, idle::STATUS_FIELD: watch }),
         );
     }
 
-    /// Locks the vault whenever `tiwa wipe` has erased its state, since it still holds the keys.
+    /// Replaces the vault with a watcher whenever the owner has been inactive for `timeout`.
+    pub async fn lock_when_idle(&self, timeout: Duration) {
+        loop {
+            tokio::time::sleep(WIPE_POLL_INTERVAL).await;
+            let mut unlocked = self.unlocked.lock().await;
+            let Some(current) = unlocked.as_ref() else { continue };
+            if current.is_busy() {
+                self.last_activity.send_replace(ActivityTime::now());
+            } else if self.last_activity.borrow().elapsed() >= timeout {
+                // After an error the vault is locked all the same, and the page says that nothing is watched.
+                let watcher = create_watcher(&current.vault);
+                self.close_vault(&mut unlocked).await;
+                self.publish_locked_status();
+                if let Ok(watcher) = watcher {
+                    self.watcher.lock().await.spawn(run_watcher(watcher, self.status.clone()));
+                }
+            }
+        }
+    }
+
+    /// Locks the vault whenever `tiwa wipe` has erased its state, since it still holds the keys. After
+    /// the page's own switch to a new phrase, it unlocks the new vault instead.
     pub async fn lock_after_external_wipe(&self) {
         loop {
             tokio::time::sleep(WIPE_POLL_INTERVAL).await;
             let mut unlocked = self.unlocked.lock().await;
             if let Some(wiped) = unlocked.take_if(|unlocked| unlocked.vault.is_wiped()) {
                 wiped.stop_tasks().await;
-                self.publish_locked_status();
+                let replacement = wiped.lock_operations().replacement.take();
+                *unlocked = replacement.map(|vault| self.start_vault(vault));
+                if unlocked.is_none() {
+                    self.publish_locked_status();
+                }
             }
         }
     }

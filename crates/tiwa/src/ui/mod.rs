@@ -7,8 +7,10 @@ mod check_in;
 mod consent;
 mod desktop;
 mod device;
+mod idle;
 mod inbox;
 mod listener;
+mod phrase_change;
 mod presence;
 mod release_plans;
 mod releases;
@@ -16,7 +18,7 @@ mod routes;
 mod transfers;
 mod unlocked;
 
-use std::{net::Ipv4Addr, path::PathBuf, sync::Arc};
+use std::{net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -31,6 +33,7 @@ pub use self::{
 };
 use crate::commands::{
     cluster::listen_for_termination,
+    deadline::parse_duration,
     output::{Report, print_progress},
     session::{Session, get_state_directory},
 };
@@ -46,6 +49,9 @@ pub struct UiArguments {
     /// The directory for downloads [default: Tiwa, in your download directory]
     #[arg(long = "output", short, value_name = "DIR")]
     output_directory: Option<PathBuf>,
+    /// Lock the owner's keys after this long without input, and go on watching the inbox and the deadlines
+    #[arg(long, value_name = "DURATION", default_value = "15min", value_parser = parse_duration)]
+    idle_timeout: Duration,
 }
 
 pub async fn serve_page(arguments: UiArguments, session: &Session) -> Result<Report> {
@@ -75,6 +81,7 @@ pub async fn serve_page(arguments: UiArguments, session: &Session) -> Result<Rep
         result = axum::serve(listener, router).into_future() => result?,
         () = termination => {}
         () = device.lock_after_external_wipe() => {}
+        () = device.lock_when_idle(arguments.idle_timeout) => {}
         () = device.quit_request.notified() => {}
         () = lock_after_last_page(&device, arguments.no_browser) => {}
     }

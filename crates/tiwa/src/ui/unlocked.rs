@@ -16,7 +16,10 @@ use tokio::{
     time::timeout_at,
 };
 
-use super::inbox::watch_inbox;
+use super::{
+    inbox::watch_inbox,
+    phrase_change::{self, finish_phrase_change},
+};
 use crate::commands::{failure::classify_error, profile::Profile};
 
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +46,10 @@ pub struct Operations {
     pub release_plan: Option<(u32, super::release_plans::ReviewedPlan)>,
     /// By transfer ID.
     pub transfers: BTreeMap<String, AbortHandle>,
+    /// The vault of a new recovery phrase, before the switch to it.
+    pub next_vault: Option<Vault>,
+    /// The same after the switch, until the device has unlocked it.
+    pub replacement: Option<Vault>,
 }
 
 pub fn describe_failure(error: &anyhow::Error) -> Value {
@@ -74,6 +81,9 @@ impl UnlockedVault {
         unlocked.spawn_task(delete_unused_chunks);
         unlocked.spawn_task(build_release_index);
         unlocked.spawn_task(publish_busy_state);
+        if unlocked.vault.has_previous_seed() {
+            unlocked.spawn_task(|it| async move { finish_phrase_change(&it, &it.vault).await });
+        }
         unlocked
     }
 
@@ -104,6 +114,14 @@ impl UnlockedVault {
     pub async fn stop_tasks(&self) {
         self.is_locked.send_replace(true);
         self.is_locked.closed().await;
+    }
+
+    /// Whether a check-in, a transfer or a move to a new phrase is running.
+    pub fn is_busy(&self) -> bool {
+        let status = self.status.borrow();
+        status["check_in"].is_object()
+            || status[phrase_change::STATUS_FIELD]["progress"].is_string()
+            || !self.lock_operations().transfers.is_empty()
     }
 
     pub fn lock_operations(&self) -> MutexGuard<'_, Operations> {
@@ -137,6 +155,8 @@ impl UnlockedVault {
     }
 
     pub fn publish_profile(&self) {
+        // After an error, the service only reminds of an earlier deadline.
+        let _ = self.vault.update_reminders();
         self.publish_field("profile", self.describe_profile());
     }
 
@@ -159,6 +179,8 @@ impl UnlockedVault {
             "proxy": network.proxy(),
             "output_directory": self.output_directory.to_string_lossy(),
             "is_phrase_confirmed": vault.is_phrase_confirmed().unwrap_or_default(),
+            "has_next_phrase": vault.has_next_seed(),
+            "has_reminders": !matches!(Vault::load_reminders(vault.get_directory()), Ok(None)),
             "contacts": contacts.to_json(),
             "former_addresses": former_addresses,
             "identity_addresses": identity_addresses,

@@ -91,8 +91,9 @@ export class Device {
    * @param {Page} page
    * @param {string} directory
    * @param {string} stateDirectory
+   * @param {string[]} options
    */
-  constructor(page, directory, stateDirectory = path.join(directory, "home")) {
+  constructor(page, directory, stateDirectory = path.join(directory, "home"), options = []) {
     this.page = page;
     this.directory = directory;
     this.outputDirectory = path.join(directory, "downloads");
@@ -106,11 +107,16 @@ export class Device {
       TIWA_HOME: stateDirectory,
       TZ: "UTC",
       TMPDIR: directory,
+      XDG_CONFIG_HOME: directory,
     };
-    this.server = spawn(getVariable("TIWA_TEST_EXECUTABLE"), ["ui", "-o", this.outputDirectory], {
-      env: this.environment,
-      stdio: ["ignore", "pipe", "inherit"],
-    });
+    this.server = spawn(
+      getVariable("TIWA_TEST_EXECUTABLE"),
+      ["ui", "-o", this.outputDirectory, ...options],
+      {
+        env: this.environment,
+        stdio: ["ignore", "pipe", "inherit"],
+      },
+    );
     page.on("pageerror", (error) => this.problems.push(String(error.stack)));
     page.on("request", (request) => {
       if (!request.url().startsWith(new URL("/", this.url).href)) this.problems.push(request.url());
@@ -126,9 +132,10 @@ export class Device {
    * @param {BrowserContext} browser
    * @param {string} directory
    * @param {string} [stateDirectory]
+   * @param {string[]} [options]
    */
-  static async start(browser, directory, stateDirectory) {
-    const device = new Device(await browser.newPage(), directory, stateDirectory);
+  static async start(browser, directory, stateDirectory, options) {
+    const device = new Device(await browser.newPage(), directory, stateDirectory, options);
     process.on("exit", () => device.server.kill());
     [device.url] = await once(createInterface(device.server.stdout), "line", {
       signal: AbortSignal.timeout(TIMEOUT_MS),

@@ -26,9 +26,15 @@ after(async () => {
 /**
  * @param {string} name
  * @param {string} [stateDirectory]
+ * @param {string[]} [options] Of `tiwa ui`.
  */
-export async function startDevice(name, stateDirectory) {
-  const device = await Device.start(browser, path.join(rootDirectory, name), stateDirectory);
+export async function startDevice(name, stateDirectory, options) {
+  const device = await Device.start(
+    browser,
+    path.join(rootDirectory, name),
+    stateDirectory,
+    options,
+  );
   devices.push(device);
   return device;
 }

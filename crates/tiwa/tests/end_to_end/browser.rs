@@ -101,3 +101,10 @@ fn page_edits_a_directory_among_many_names() {
     let network = TestNetwork::start();
     assert!(run_test_file(&network, &network.create_owner().0, "directories"));
 }
+
+#[test]
+#[ignore = "needs Node.js and Chromium; scripts/test installs them and runs this test"]
+fn page_serves_an_owner_who_is_away() {
+    let network = TestNetwork::start();
+    assert!(run_test_file(&network, &network.create_blank_device(), "absence"));
+}

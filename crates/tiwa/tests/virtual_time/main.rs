@@ -48,6 +48,7 @@ mod own_changes;
 mod owner;
 mod padded_links;
 mod queueing_machines;
+mod phrase_change;
 mod reclaiming;
 mod relay_core;
 mod relay_failures;

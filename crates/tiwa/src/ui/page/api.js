@@ -139,7 +139,7 @@ export async function openSession() {
 
 /**
  * Calls a method that needs no unlocked vault.
- * @param {"set_up" | "unlock" | "lock" | "wipe" | "quit"} method
+ * @param {"set_up" | "unlock" | "lock" | "wipe" | "quit" | "report_activity"} method
  * @param {object} [parameters]
  */
 export async function callDevice(method, parameters) {

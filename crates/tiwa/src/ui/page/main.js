@@ -14,9 +14,11 @@ import {
   checkInProgress,
   externalChanges,
   hasUnconfirmedPhrase,
+  idleWatch,
   inboxScan,
   invitationFailure,
   isNetworkBusy,
+  phraseChange,
   profile,
   resetStores,
   transferProgress,
@@ -56,6 +58,8 @@ function applyStatus(status) {
   hasUnconfirmedPhrase.setValue(
     status.has_unconfirmed_phrase ?? !status.profile?.is_phrase_confirmed,
   );
+  idleWatch.setValue(status.watch ?? null);
+  phraseChange.setValue(status.phrase_change ?? null);
   inboxScan.setValue(status.scan);
   invitationFailure.setValue(status.invitation_failure ?? null);
   isNetworkBusy.setValue(status.is_network_busy ?? false);

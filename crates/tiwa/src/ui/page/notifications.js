@@ -12,9 +12,10 @@ function listUnreadReleases() {
 /**
  * Shows `body` whenever `listKeys` returns a key that it did not return the time before.
  * @param {string} body
+ * @param {{subscribe: (subscriber: () => void) => void}[]} stores What `listKeys` reads.
  * @param {() => string[]} listKeys
  */
-function notifyOnNewKeys(body, listKeys) {
+export function notifyOnNewKeys(body, stores, listKeys) {
   let previousKeys = new Set();
   const compareKeys = () => {
     const keys = listKeys();
@@ -24,16 +25,19 @@ function notifyOnNewKeys(body, listKeys) {
     }
     previousKeys = new Set(keys);
   };
-  profile.subscribe(compareKeys);
-  inboxScan.subscribe(compareKeys);
+  for (const store of stores) store.subscribe(compareKeys);
 }
 
 export function startNotifications() {
-  notifyOnNewKeys("Something new is in your inbox.", () => [
+  notifyOnNewKeys("Something new is in your inbox.", [profile, inboxScan], () => [
     ...listUnreadReleases().map((release) => release.id),
     ...(inboxScan.value?.unopened_count ? ["unopened"] : []),
   ]);
-  notifyOnNewKeys("A deadline is approaching. Check in.", () => profile.value.approaching_names);
+  notifyOnNewKeys(
+    "A deadline is approaching. Check in.",
+    [profile],
+    () => profile.value.approaching_names,
+  );
 }
 
 /** Also keeps the count in the tab's title. */

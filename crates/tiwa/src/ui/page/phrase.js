@@ -22,7 +22,8 @@ function showPhrase(phrase) {
   });
 }
 
-function askForPhrase() {
+/** @param {string} method */
+function askForPhrase(method) {
   const phrase = createElement("textarea", { rows: 4, required: true });
   const hint = "Type all 24 words from your paper. After this, Tiwa never shows them again.";
   return showDialog({
@@ -30,17 +31,23 @@ function askForPhrase() {
     content: [createField("Recovery phrase", phrase, hint)],
     submitLabel: "Confirm",
     cancelLabel: "Back",
-    onSubmit: () => callVault("confirm_phrase", { phrase: phrase.value }),
+    onSubmit: () => callVault(method, { phrase: phrase.value }),
   });
 }
 
 /** Returns whether the phrase is confirmed, now or earlier. */
 export async function confirmPhrase() {
-  /** @type {string | null} */
-  const phrase = await callVault("get_unconfirmed_phrase");
+  return confirmCopy(await callVault("get_unconfirmed_phrase"), "confirm_phrase");
+}
+
+/**
+ * @param {string | null} phrase `null` if it is already confirmed.
+ * @param {string} method Checks the user's copy.
+ */
+export async function confirmCopy(phrase, method) {
   if (phrase === null) return true;
   while (await showPhrase(phrase)) {
-    if (await askForPhrase()) return true;
+    if (await askForPhrase(method)) return true;
   }
   return false;
 }

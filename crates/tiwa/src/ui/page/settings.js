@@ -18,6 +18,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatFailure } from "./format.js";
 import { refreshRecords, refreshReleases } from "./refresh.js";
+import { createCompromiseCard, createReminderCard } from "./security.js";
 import { activeTaskCount, hasUnconfirmedPhrase, invitationFailure, profile } from "./store.js";
 
 /** @param {"quiet" | "destructive"} className */
@@ -202,7 +203,14 @@ function createDeviceCard() {
 }
 
 export function createSettingsView() {
-  const builders = [createTokenCard, createIdentityCard, createNetworkCard, createDeviceCard];
+  const builders = [
+    createTokenCard,
+    createReminderCard,
+    createIdentityCard,
+    createNetworkCard,
+    createCompromiseCard,
+    createDeviceCard,
+  ];
   return [
     createHeader("Settings", "These apply to this device only."),
     createDynamicContent([profile], () => builders.map((createSection) => createSection())),

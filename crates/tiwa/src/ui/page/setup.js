@@ -4,6 +4,7 @@ import { callDevice } from "./api.js";
 import { createGuestButton } from "./check-in-key.js";
 import { createChoice, createField, createForm, readTextFile } from "./controls.js";
 import { createElement, createHeader, createHint, createLogo } from "./dom.js";
+import { createWatchStatus } from "./idle.js";
 import { createWipeButton } from "./settings.js";
 
 /** @import { Child } from "./dom.js" */
@@ -99,7 +100,8 @@ export function createUnlockScreen() {
   );
   return createScreen(
     "Tiwa is locked",
-    "Deadlines keep running, and your inbox is not being watched.",
+    "Your passphrase unlocks your records and your inbox.",
+    createWatchStatus(),
     form,
     createHint(
       "Forgot the passphrase? Wipe this device, then set it up with your recovery phrase.",

@@ -13,12 +13,14 @@ import {
   createNotice,
   createParagraph,
 } from "./dom.js";
+import { startActivityReports } from "./idle.js";
 import { createInboxView } from "./inbox.js";
 import { createUnreadCounter, startNotifications } from "./notifications.js";
 import { confirmPhrase } from "./phrase.js";
 import { createRecordsView } from "./records.js";
 import { startRefresh } from "./refresh.js";
 import { createReleasesView } from "./releases.js";
+import { createPhraseChangeNotice } from "./security.js";
 import { createSettingsView, createWipeButton } from "./settings.js";
 import { activeTaskCount, isNetworkBusy, profile } from "./store.js";
 import { transferPanel } from "./transfers.js";
@@ -92,6 +94,7 @@ export function createShell() {
   acceptDroppedFiles(() => selectView("Records"));
   startRefresh();
   startNotifications();
+  startActivityReports();
 
   const sidebar = createElement(
     "header",
@@ -101,7 +104,14 @@ export function createShell() {
     createActions(createExitButton("Lock", "lock"), createExitButton("Quit", "quit")),
   );
   const elements = views.map((view) => view.element);
-  const main = createElement("main", "stack", phraseNotice, busyNotice, ...elements);
+  const main = createElement(
+    "main",
+    "stack",
+    phraseNotice,
+    busyNotice,
+    createPhraseChangeNotice(),
+    ...elements,
+  );
   const workspace = createElement("div", "workspace", createCheckInBar(), main, transferPanel);
   return createElement("div", "shell", sidebar, workspace);
 }

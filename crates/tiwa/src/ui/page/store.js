@@ -1,7 +1,7 @@
 // The page's state. It exists only in memory, and locking discards it by reloading the page.
 
 /** @import { Failure, InboxScan, Profile, Progress, StoredRecord } from "./types.js" */
-/** @import { CheckInOutcome, CheckInProgress, ReleaseList } from "./types.js" */
+/** @import { CheckInOutcome, CheckInProgress, PhraseChange, ReleaseList, Watch } from "./types.js" */
 
 /**
  * A JSON value that notifies its subscribers when it changes.
@@ -50,6 +50,10 @@ export const isNetworkBusy = new Store(false);
 export const transferProgress = new Store(/** @type {Record<string, Progress>} */ ({}));
 
 export const checkInProgress = new Store(/** @type {CheckInProgress | null} */ (null));
+
+export const phraseChange = new Store(/** @type {PhraseChange | null} */ (null));
+
+export const idleWatch = new Store(/** @type {Watch | null} */ (null));
 
 export const checkInOutcome = new Store(/** @type {CheckInOutcome | null} */ (null));
 

@@ -84,6 +84,8 @@
  * @property {string | null} proxy
  * @property {string} output_directory
  * @property {boolean} is_phrase_confirmed
+ * @property {boolean} has_next_phrase Whether a move to a new phrase has not reached its switch.
+ * @property {boolean} has_reminders
  * @property {Contact[]} contacts
  * @property {Record<string, string>} former_addresses The name of the contact that had each one.
  * @property {string[]} identity_addresses
@@ -119,10 +121,21 @@
  * @property {Failure?} failure
  */
 
+/** @typedef {{progress?: string, summary?: string[], failure?: Failure}} PhraseChange */
+
+/**
+ * @typedef {object} Watch
+ * @property {number} [arrival_count]
+ * @property {number[]} [approaching_deadlines_ms] Unix times, earliest first.
+ * @property {Failure | null} [failure] Of the latest scan of the inbox.
+ */
+
 /**
  * @typedef {object} Status
  * @property {"uninitialized" | "locked" | "unlocked"} state
  * @property {boolean} [has_unconfirmed_phrase] Only while locked.
+ * @property {Watch | null} [watch] While Tiwa is locked for being idle.
+ * @property {PhraseChange | null} [phrase_change]
  * @property {Profile} [profile]
  * @property {InboxScan} [scan]
  * @property {Failure | null} [invitation_failure] Of the invitation that was given at set-up.

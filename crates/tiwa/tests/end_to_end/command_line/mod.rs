@@ -1,5 +1,6 @@
 //! Tests that run the `tiwa` binary as a user does.
 
+mod absence;
 pub mod busy_network;
 mod check_in_cost;
 mod cluster;
