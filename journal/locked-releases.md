@@ -18,7 +18,7 @@ always postpones. That would also refuse the retries of the last useful one. The
 
 ## What it costs
 
-- **The final deadline only moves later.** An earlier delegation cannot be revoked. To shorten it, the owner locks again. A colleague's key, which must be revocable, needs more than this.
+- **The final deadline only moves later.** An earlier delegation cannot be revoked. To shorten it, the owner locks again. A colleague's key is [revoked through the policy](check-in-key.md), which a locked release cannot change.
 - **The worst-case handoff message grows** from under 72 to under 76 MiB, which a compile-time check found.
 - **A full copy,** with its tokens. Sharing chunks would leave their owner keys on the device.
 - The device keeps the read key, for the status and to notice a cancellation. With it a captor gets ciphertext, and the envelope, whose `age` stanzas name no recipient.

@@ -10,6 +10,10 @@ from .operators import Operators
 from .process import Executable
 
 
+def format_time(time_s: int) -> str:
+    return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%dT%H:%M:%SZ}"
+
+
 @dataclass(frozen=True)
 class User:
     name: str
@@ -97,8 +101,7 @@ class Device:
         for recipient in recipients:
             arguments += ["--to", recipient.address]
         if final_deadline_s is not None:
-            final_deadline = datetime.fromtimestamp(final_deadline_s, UTC)
-            arguments += ["--lock", "--final-deadline", f"{final_deadline:%Y-%m-%dT%H:%M:%SZ}"]
+            arguments += ["--lock", "--final-deadline", format_time(final_deadline_s)]
         command = self.run_command("set", name, arguments)
         if command.error_kind == "no_tokens":
             self.fetch_tokens()
@@ -121,6 +124,22 @@ class Device:
 
     def check_in(self) -> Command:
         return self.record_command(self.run_command("check-in", "", ["check-in"]))
+
+    def postpone_releases(self, until_s: int) -> Command:
+        command = self.run_command("check-in", "", ["check-in", "--until", format_time(until_s)])
+        return self.record_command(replace(command, until_s=until_s))
+
+    def issue_key(self) -> str:
+        """Returns the check-in key, or an empty text after a failure."""
+        result = self.executable.run_command(self.name, ["release", "key"])
+        return str(result.output.get("check_in_key", ""))
+
+    def revoke_key(self) -> Command:
+        return self.record_command(self.run_command("check-in", "", ["release", "key", "--revoke"]))
+
+    def check_in_with_key(self, key: str, is_revoked: bool = False) -> Command:
+        action = "revoked-check-in" if is_revoked else "key-check-in"
+        return self.record_command(self.run_command(action, "", ["check-in", "--key"], key))
 
     def scan_inbox(self) -> Command:
         directory = self.get_scratch_path("inbox")

@@ -12,6 +12,7 @@ from typing import Any
 MONOTONIC_TO_UNIX_S = time.time() - time.monotonic()
 # The kinds of exit code 1 after which a write has no effect.
 REJECTION_KINDS = ("already_exists", "conflict", "needs_consent", "no_tokens")
+MAX_CLOCK_ERROR_S = 10
 
 
 class ExitCode(IntEnum):
@@ -53,6 +54,8 @@ class Command:
     interval_s: float = 0
     # `None` unless the release is locked.
     final_deadline_s: int | None = None
+    # The time of `check-in --until`.
+    until_s: int = 0
     is_final: bool = False
     arguments: list[str] = field(default_factory=list)
     stderr: str = ""
@@ -69,7 +72,11 @@ class Command:
     def is_rejected(self) -> bool:
         """Whether the command reported that it changed nothing."""
         if self.exit_code == ExitCode.ERROR:
-            return self.error_kind in REJECTION_KINDS
+            return self.error_kind in REJECTION_KINDS or (
+                self.action == "revoked-check-in" and self.error_kind == "wrong_key"
+            )
+        if self.exit_code == ExitCode.USAGE and self.until_s:
+            return self.end_s > self.until_s - MAX_CLOCK_ERROR_S
         if self.exit_code == ExitCode.USAGE and self.final_deadline_s is not None:
             # An outage can delay a lock until its first deadline would follow its final one.
             return self.end_s + self.interval_s > self.final_deadline_s

@@ -27,6 +27,7 @@ OWNER_SCENARIOS = {
     "owner-a": ["cancel", "expire", "remove", "overwrite", "race-cancel"],
     "owner-b": ["postpone", "race-check-in"],
     "owner-c": ["lock-cancel", "lock-postpone", "lock-expire"],
+    "owner-d": ["key-revoke", "edit-fired", "until", "key"],
 }
 DEVICE_COUNTS = (
     {WRITER_NAME: 3} | dict.fromkeys(RECIPIENT_NAMES, 1) | dict.fromkeys(OWNER_SCENARIOS, 2)

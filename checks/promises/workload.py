@@ -27,8 +27,10 @@ MAX_INTERVAL_S = 90
 # A racing command starts at most this long before the deadline.
 MAX_RACE_LEAD_S = 2
 INBOX_POLL_INTERVAL_S = 2
-# How far a final deadline is beyond the first one.
+# How far a final deadline or a postponement is beyond the first deadline.
 MAX_POSTPONEMENT_S = 30
+# Without a fault, a release has fired this long after its deadline.
+FIRING_DELAY_S = 8
 
 
 def run_record_client(device: Device, random: Random, stop_event: Event) -> None:
@@ -108,6 +110,7 @@ class ReleaseOwner:
         if scenario.startswith("lock-"):
             self.run_locked_scenario(scenario, name, recipients, interval_s)
             return
+        key = self.device.issue_key() if scenario.startswith("key") else ""
         if not self.device.set_release(name, recipients, interval_s).is_successful:
             return
         deadline_s = get_time() + interval_s
@@ -126,6 +129,19 @@ class ReleaseOwner:
                 self.second_device.check_in()
                 self.device.list_releases()
                 deadline_s = get_time() + interval_s
+            case "until":
+                deadline_s += MAX_POSTPONEMENT_S
+                self.second_device.postpone_releases(int(deadline_s))
+                self.device.check_in()
+            case "key" | "key-revoke" if key:
+                self.stop_event.wait(interval_s * 0.3)
+                self.second_device.check_in_with_key(key)
+                if scenario == "key-revoke" and self.device.revoke_key().is_successful:
+                    self.second_device.check_in_with_key(key, is_revoked=True)
+                deadline_s = get_time() + interval_s
+            case "edit-fired":
+                if not self.stop_event.wait(interval_s + FIRING_DELAY_S):
+                    self.device.put_record(name, generate_content(random, False), is_overwrite=True)
             case "race-check-in" | "race-cancel":
                 self.stop_event.wait(interval_s - random.uniform(0, MAX_RACE_LEAD_S))
                 if scenario == "race-cancel":

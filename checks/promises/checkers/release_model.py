@@ -75,18 +75,20 @@ class Release:
         commands += [
             command
             for command in self.owner_commands
-            if command.name and command.exit_code == ExitCode.FIRED
+            if command.name
+            and (command.exit_code == ExitCode.FIRED or "fired_names" in command.output)
         ]
         return min(commands, key=lambda command: command.end_s, default=None)
 
     def list_possible_contents(self) -> list[Content]:
         """Returns the last saved content, and those of later writes of unknown outcome.
 
-        Writes after a lock do not count.
+        Writes after a lock, or after the firing that they report, do not count.
         """
         contents: list[Content] = []
         for write in self.select_commands("put", "overwrite"):
-            if self.is_locked and write.start_s > self.set_command.end_s:
+            is_after_lock = self.is_locked and write.start_s > self.set_command.end_s
+            if is_after_lock or "fired_names" in write.output:
                 break
             if write.is_successful:
                 contents.clear()
@@ -101,9 +103,13 @@ class Release:
         deadlines += [report.deadline_s for report in self.select_reports("saved")]
         answered = [report.command for report in self.select_reports("saved", "fired")]
         deadlines += [
-            command.end_s + interval_s
+            max(command.end_s + interval_s, command.until_s)
             for command in self.select_commands("check-in")
             if not command.is_successful and command not in answered
+        ]
+        # Its report names no release.
+        deadlines += [
+            command.end_s + interval_s for command in self.select_commands("key-check-in")
         ]
         deadline_s = min(max(deadlines), self.final_deadline_s)
         outage_s = sum(

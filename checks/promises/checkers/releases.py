@@ -42,6 +42,14 @@ def check_firing(release: Release) -> Iterator[Violation]:
         if fired_by_s < report.deadline_s:
             message = f"{name} fired before {report.deadline_s:.3f}, which a check-in saved"
             yield Violation("P4", "fired_after_check_in", message, [report.command, evidence])
+    set_command = release.set_command
+    for command in release.select_commands("key-check-in"):
+        is_timely = set_command.end_s < command.start_s and command.end_s < release.first_deadline_s
+        deadline_s = min(command.start_s + set_command.interval_s, release.final_deadline_s)
+        is_saved = is_timely and command.is_successful and set_command.is_successful
+        if is_saved and fired_by_s < deadline_s - CLOCK_TOLERANCE_S:
+            message = f"{name} fired before {deadline_s:.3f}, which a check-in key saved"
+            yield Violation("P4", "fired_after_check_in", message, [command, evidence])
     for cancellation in release.list_cancellations():
         if cancellation.is_successful:
             message = f"{name} fired, although its cancellation was saved"
@@ -98,9 +106,10 @@ def check_deadlines(release: Release) -> Iterator[Violation]:
         return
     saved_reports = [Report(set_command, set_command.output), *release.select_reports("saved")]
     for saved in saved_reports:
-        expected_s = min(saved.command.start_s + set_command.interval_s, release.final_deadline_s)
+        expected_s = max(saved.command.start_s + set_command.interval_s, saved.command.until_s)
+        expected_s = min(expected_s, release.final_deadline_s)
         if saved.deadline_s < expected_s - NETWORK_TIME_ERROR_S:
-            message = f"the deadline of {name} is less than {set_command.interval_s} s away"
+            message = f"the deadline of {name} is before {expected_s:.3f}"
             yield Violation("P4", "short_deadline", message, [saved.command])
         for listed in release.select_reports("pending"):
             is_later = listed.command.start_s > saved.command.end_s

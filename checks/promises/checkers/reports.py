@@ -52,6 +52,10 @@ def is_output_consistent(command: Command) -> bool:
             return output.get("cancelled") is True
         case "check-in":
             return output.get("complete") is True and states <= {"saved", "fired"}
+        case "key-check-in":
+            return states <= {"saved", "fired"}
+        case "revoked-check-in":
+            return False
         case "inbox":
             return output.get("complete") is True and states <= {"collected", "present"}
     return True

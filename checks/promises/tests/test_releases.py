@@ -43,6 +43,27 @@ class ReleaseTest(CheckerTestCase):
         self.assert_kinds([*SETUP, CHECK_IN, *build_delivery(152)])
         self.assert_kinds([*SETUP, build_cancel(50), build_scan("alice", 800)])
 
+    def test_check_in_key_postpones_a_release_unless_it_is_revoked(self) -> None:
+        check_in = build_command("key-check-in", 50, {"releases": []})
+        self.assert_kinds([*SETUP, check_in, *build_delivery(152)])
+        self.assert_kinds([*SETUP, check_in, *build_delivery(112)], "fired_after_check_in")
+        late_events = [build_scan("alice", 730), *build_delivery(740)]
+        self.assert_kinds([*SETUP, check_in, *late_events])
+        revoked = replace(check_in, action="revoked-check-in")
+        self.assert_kinds([*SETUP, revoked, *late_events], "late_release")
+
+    def test_postponement_reaches_its_time(self) -> None:
+        self.assert_kinds([*SETUP, replace(CHECK_IN, until_s=150), *build_delivery(152)])
+        self.assert_kinds(
+            [*SETUP, replace(CHECK_IN, until_s=300), *build_delivery(152)], "short_deadline"
+        )
+
+    def test_edit_after_a_firing_is_not_released(self) -> None:
+        edit = replace(build_write(115, SECOND), output={"fired_names": [CREATION.name]})
+        self.assert_kinds([*SETUP, edit, *build_delivery(120)])
+        self.assert_kinds([*SETUP, edit, *build_delivery(120, SECOND)], "wrong_released_content")
+        self.assert_kinds([*SETUP, replace(edit, end_s=50), *build_delivery(120)], "early_release")
+
     def test_locked_release_ignores_later_writes(self) -> None:
         events = [*LOCKED_SETUP, build_write(20, SECOND), build_rm(30)]
         self.assert_kinds([*events, *build_delivery(112)])

@@ -96,8 +96,9 @@ impl Vault {
         let status = self.query_status(visit.record_index).await?;
         let earlier_ms = status.check_in_ms.filter(|&it| it < policy.check_in_offset_ms);
         let mut deadline_ms = policy.first_deadline_ms;
-        let lost_deadline_ms = old_policy.compute_deadline_ms(earlier_ms);
-        if (deadline_ms + 1..status.time_ms + MAX_INTERVAL_MS).contains(&lost_deadline_ms) {
+        let lost_deadline_ms =
+            old_policy.compute_deadline_ms(earlier_ms).min(status.time_ms + MAX_INTERVAL_MS);
+        if lost_deadline_ms > deadline_ms {
             let lead_ms = lost_deadline_ms.saturating_sub(status.time_ms + policy.interval_ms);
             let min_time_ms = status.time_ms + policy.check_in_offset_ms;
             self.save_check_in(visit, policy.interval_ms, (min_time_ms, lead_ms)).await?;

@@ -4,6 +4,7 @@
 //! may crash at any step. Liars are a counter: they acknowledge everything and report nothing.
 //! Honest members are kept sorted, which merges symmetric states.
 
+mod deadlines;
 mod escrow;
 mod fallback;
 mod protocol;
@@ -50,6 +51,7 @@ trait CheckedModel:
 }
 
 impl CheckedModel for HandoffModel {}
+impl CheckedModel for deadlines::DeadlineModel {}
 impl CheckedModel for release::ReleaseModel {}
 impl CheckedModel for sealed_reads::SealedReadModel {}
 
