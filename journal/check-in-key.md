@@ -24,8 +24,11 @@ The options were compared on paper.
 
 The offset had 22 bits of milliseconds. A second packed form counts units of 70 minutes, in bits that no stored policy uses, so the header does not grow. The same form lets `release set` end a postponement of weeks.
 
-The first version of the revocation read the deadline and then wrote. A check-in on another device between the two was lost, so it now queries again. Writing the model showed that this query also
-had to keep an absurd time, up to 10 years: a faulty member can hide that check-in below one.
+The first version of the revocation read the deadline and then wrote. A check-in on another device between the two was lost, so it now queries again. The deadline model and its review found three more faults:
+
+- A faulty member can hide that check-in below an absurd time, which the second query ignored. It now keeps up to 10 years.
+- A third device's check-in under the new policy hides it too. That loses nothing unless it was a postponement, so a postponement now reads the index again and repeats itself.
+- A laptop that sleeps between the query and the write would save a deadline that has passed. It signs no commit after half an interval.
 
 ## Postponement
 

@@ -3,10 +3,15 @@
 //! Each ordinary release is saved again with a higher offset, which puts every time that those
 //! delegations allow in the past. See `journal/check-in-key.md`.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::{
+    future::pending,
+    ops::ControlFlow::{self, Break, Continue},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream};
 use tiwa_protocol::release::draw_extension_ms;
+use tokio::sync::Notify;
 
 use super::{
     ReleaseReport, ReleaseState, ReleaseTerms, Vault, VaultError, check_in::Pass,
@@ -14,7 +19,7 @@ use super::{
     release_index::ReleaseIndex, release_plan::MAX_INTERVAL_MS, release_visit::Visit,
     retry::retry_on_conflict,
 };
-use crate::Policy;
+use crate::{Policy, client::WriteOptions, stopwatch::Stopwatch};
 
 const MAX_CONCURRENT_REWRITES: usize = 16;
 
@@ -54,6 +59,14 @@ impl Vault {
         index: &ReleaseIndex,
         visits: &mut [Visit],
     ) -> Result<(), VaultError> {
+        // A revocation that started after the index was read may have missed the postponement.
+        let may_be_raced = pass.until_ms.is_some() && index.key_state != KeyState::default();
+        let read_index = || self.read_release_index();
+        let latest = match may_be_raced {
+            true => Some(pass.repeat_until_answered(read_index).await?.index),
+            false => None,
+        };
+        let index = latest.as_ref().unwrap_or(index);
         let KeyState { revocation_count, ref revoked_key, .. } = index.key_state;
         let mut result = self.repair_key_list(index).await;
         if let Some(key) = revoked_key {
@@ -92,17 +105,20 @@ impl Vault {
         else {
             return Ok(());
         };
-        // A check-in that another device has saved under the old policy meanwhile must still count.
-        let status = self.query_status(visit.record_index).await?;
+        // A check-in that another device has saved under the old policy meanwhile must still count. So
+        // must this postponement, if another device has saved the new policy.
+        let query_status = || self.query_status(visit.record_index);
+        let status = pass.repeat_until_answered(query_status).await?;
         let earlier_ms = status.check_in_ms.filter(|&it| it < policy.check_in_offset_ms);
-        let mut deadline_ms = policy.first_deadline_ms;
-        let lost_deadline_ms =
-            old_policy.compute_deadline_ms(earlier_ms).min(status.time_ms + MAX_INTERVAL_MS);
+        let mut deadline_ms = policy.compute_deadline_ms(status.check_in_ms);
+        let lost_deadline_ms = (old_policy.compute_deadline_ms(earlier_ms))
+            .min(status.time_ms + MAX_INTERVAL_MS)
+            .max(pass.until_ms.unwrap_or(0));
         if lost_deadline_ms > deadline_ms {
             let lead_ms = lost_deadline_ms.saturating_sub(status.time_ms + policy.interval_ms);
             let min_time_ms = status.time_ms + policy.check_in_offset_ms;
             self.save_check_in(visit, policy.interval_ms, (min_time_ms, lead_ms)).await?;
-            deadline_ms = policy.compute_deadline_ms(visit.check_in_ms);
+            deadline_ms = deadline_ms.max(policy.compute_deadline_ms(visit.check_in_ms));
         }
         let remaining_ms = deadline_ms.saturating_sub(status.time_ms);
         let cached = self.state.load_releases([])?.records.remove(&visit.record_index);
@@ -113,13 +129,14 @@ impl Vault {
         Ok(())
     }
 
-    /// Breaks with the old and the new policy, unless the release needs no change any more.
+    /// Breaks with the old and the new policy, which may be equal, unless no release is pending.
     async fn attempt_rewrite(
         &self,
         name: &str,
         revocation_count: u16,
-    ) -> Result<std::ops::ControlFlow<Option<(Policy, Policy)>>, VaultError> {
+    ) -> Result<ControlFlow<Option<(Policy, Policy)>>, VaultError> {
         let record_index = derive_record_index(&self.seed, name);
+        let stopwatch = Stopwatch::start();
         let reads = tokio::try_join!(
             Box::pin(self.read_unfired_content(name)),
             Box::pin(self.query_status(record_index))
@@ -129,11 +146,12 @@ impl Vault {
             reads => reads?,
         };
         // A suspended release gets the offset when its owner renews it.
-        let Some(release) = record.as_release().filter(|release| {
-            hazard.is_none() && release.policy.count_revocations() < revocation_count
-        }) else {
+        let Some(release) = record.as_release().filter(|_| hazard.is_none()) else {
             return Ok(Break(None));
         };
+        if release.policy.count_revocations() >= revocation_count {
+            return Ok(Break(Some((release.policy, release.policy))));
+        }
         let Policy { interval_ms, .. } = release.policy;
         let extension_ms = draw_extension_ms(interval_ms, &mut rand::rng());
         let deadline_ms = (release.policy.compute_deadline_ms(status.check_in_ms))
@@ -144,13 +162,39 @@ impl Vault {
         draft.policy.apply_revocations(revocation_count);
         let (policy, terms) = (draft.policy, ReleaseTerms::new(&draft.policy, &release.note));
         let (content, base_version) = (Some((plaintext, Some(draft))), Some(record.version));
+        // After a suspension the new deadline may be near or past, and would void later check-ins.
+        let (expiry, options) = (Notify::new(), WriteOptions::default());
+        let commit_barrier = async {
+            if !stopwatch.is_within(Duration::from_millis(interval_ms / 2)) {
+                expiry.notify_one();
+                pending::<()>().await;
+            }
+        };
         // A version that this device has saved and cached would count as consent to unseen terms.
-        let result = if self.find_unseen_release(record_index, &record)?.is_some() {
-            Box::pin(self.save_version(&keys, content, base_version)).await.map(drop)
-        } else {
-            let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
-            let result = self.write_version(record_index, content, base_version, is_seen).await;
-            result.map(|_| self.store_seen_terms([(name, terms)]))
+        let is_shown = self.find_unseen_release(record_index, &record)?.is_none();
+        let is_seen = record.as_content().is_some_and(|summary| summary.is_seen);
+        let write = Box::pin(async {
+            if !is_shown {
+                return self
+                    .save_with_options(&keys, content, base_version, options, commit_barrier)
+                    .await
+                    .map(drop);
+            }
+            self.write_with_barrier(
+                record_index,
+                content,
+                base_version,
+                is_seen,
+                options,
+                commit_barrier,
+            )
+            .await?;
+            self.store_seen_terms([(name, terms)]);
+            Ok(())
+        });
+        let result = tokio::select! {
+            result = write => result,
+            () = expiry.notified() => return Ok(Continue(())),
         };
         match result {
             Err(error) if error.is_conflict() => Ok(Continue(())),

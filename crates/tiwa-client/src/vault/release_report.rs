@@ -28,7 +28,8 @@ pub struct ReleaseReport {
     pub has_lost_entries: bool,
     /// Why the release index was not brought up to date. This report is not affected.
     pub index_error: Option<VaultError>,
-    /// Why a check-in did not bring the check-in key, or its revocation, up to date.
+    /// Why a check-in did not bring the check-in key, or its revocation, up to date. A concurrent
+    /// revocation may then have undone a [`super::CheckInOptions::until_ms`].
     pub key_error: Option<VaultError>,
     /// The names of the locked releases that this device knew, and that their codes have since cancelled.
     pub cancelled_locks: Vec<String>,

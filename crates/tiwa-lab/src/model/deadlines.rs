@@ -17,7 +17,7 @@ const NOT_AFTER_FINAL: &str = "no deadline is after the final one";
 const STEP_MS: u64 = 86_400_000;
 const START_MS: u64 = 20_000 * STEP_MS;
 const INTERVAL_MS: u64 = 2 * STEP_MS;
-const END_MS: u64 = START_MS + 7 * STEP_MS;
+const END_MS: u64 = START_MS + 6 * STEP_MS;
 const FINAL_DEADLINE_MS: u64 = START_MS + 5 * STEP_MS;
 const LEADS_MS: [u64; 2] = [0, 3 * STEP_MS];
 
@@ -27,6 +27,8 @@ enum Defect {
     DropsDeadline,
     KeepsOffset,
     SkipsSecondQuery,
+    CommitsLate,
+    TrustsRacingPostponement,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +40,8 @@ pub struct DeadlineModel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Revocation {
     NotStarted,
-    /// The owner has read this deadline.
-    Queried(u64),
+    /// The owner has read, at this time, this deadline.
+    Queried(u64, u64),
     /// The new policy is saved, and the owner has yet to repeat a check-in that raced it.
     Written,
     Complete,
@@ -118,12 +120,18 @@ impl DeadlineModel {
         let min_deadline_ms = state.time_ms + INTERVAL_MS;
         state.revocation = match state.revocation {
             Revocation::NotStarted if self.defect == Some(Defect::DropsDeadline) => {
-                Revocation::Queried(min_deadline_ms)
+                Revocation::Queried(state.time_ms, min_deadline_ms)
             }
             Revocation::NotStarted => {
-                Revocation::Queried(state.compute_deadline_ms().max(min_deadline_ms))
+                Revocation::Queried(state.time_ms, state.compute_deadline_ms().max(min_deadline_ms))
             }
-            Revocation::Queried(deadline_ms) => {
+            Revocation::Queried(time_ms, _)
+                if state.time_ms > time_ms + INTERVAL_MS / 2
+                    && self.defect != Some(Defect::CommitsLate) =>
+            {
+                Revocation::NotStarted
+            }
+            Revocation::Queried(_, deadline_ms) => {
                 state.first_deadline_ms = deadline_ms;
                 state.revocation_count += u16::from(self.defect != Some(Defect::KeepsOffset));
                 Revocation::Written
@@ -166,8 +174,8 @@ impl Model for DeadlineModel {
         if state.is_fired {
             return;
         }
-        // A revocation takes seconds, so no day passes during one.
-        let is_revoking = matches!(state.revocation, Revocation::Queried(_) | Revocation::Written);
+        // The second query follows the write within seconds.
+        let is_revoking = state.revocation == Revocation::Written;
         actions.extend((state.time_ms < END_MS && !is_revoking).then_some(Action::AdvanceTime));
         actions.extend(LEADS_MS.map(Action::CheckIn));
         actions.extend([Action::UseKey, Action::InjectCheckIn]);
@@ -182,6 +190,13 @@ impl Model for DeadlineModel {
         let is_revoked = matches!(state.revocation, Revocation::Written | Revocation::Complete);
         match action {
             Action::AdvanceTime => state.time_ms += STEP_MS,
+            // Its device then finds the revocation in the index, and repeats it under the new policy.
+            Action::CheckIn(lead_ms @ 1..)
+                if matches!(state.revocation, Revocation::Queried(..))
+                    && self.defect != Some(Defect::TrustsRacingPostponement) =>
+            {
+                state.store_check_in(member_time_ms + lead_ms)
+            }
             Action::CheckIn(lead_ms) if !self.is_locked => {
                 state.store_check_in(member_time_ms + lead_ms);
                 state.saved_deadline_ms =
@@ -241,6 +256,8 @@ fn each_step_of_a_revocation_is_needed() {
     for (defect, property) in [
         (Defect::DropsDeadline, NOT_BEFORE_SAVED),
         (Defect::SkipsSecondQuery, NOT_BEFORE_SAVED),
+        (Defect::CommitsLate, NOT_BEFORE_SAVED),
+        (Defect::TrustsRacingPostponement, NOT_BEFORE_SAVED),
         (Defect::KeepsOffset, VOID_KEY),
     ] {
         assert_violation(DeadlineModel { is_locked: false, defect: Some(defect) }, property);

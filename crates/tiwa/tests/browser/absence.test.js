@@ -17,6 +17,15 @@ const { address } = runCommand(ownerHome, ["address"]);
 runCommand(ownerHome, ["put", writeInput(NAME, "first")]);
 runCommand(ownerHome, ["release", "set", NAME, "--to", address, "--after", "30d"]);
 
+// Its warning starts after half of the interval, which the other steps use.
+const idle = await startDevice("idle", idleHome, ["--idle-timeout", "1s"]);
+const idleAddress = runCommand(idleHome, ["address"]).address;
+runCommand(idleHome, ["put", writeInput(NAME, "first")]);
+runCommand(idleHome, ["release", "set", NAME, "--to", idleAddress, "--after", "2min"]);
+await idle.fillFields({ Passphrase: "test passphrase" });
+await idle.clickButtons("Unlock");
+await idle.waitForText("It still watches your inbox");
+
 const [owner, guest] = [await startDevice("owner", ownerHome), await startDevice("guest")];
 await owner.fillFields({ Passphrase: "test passphrase" });
 await owner.clickButtons("Unlock", "Later", "Releases");
@@ -103,21 +112,13 @@ defineStep("the owner moves to a new phrase, and changes the passphrase", async 
 });
 
 defineStep("an idle page locks, and still reports an arrival and a deadline", async () => {
-  const idleAddress = runCommand(idleHome, ["address"]).address;
-  runCommand(idleHome, ["put", writeInput(NAME, "first")]);
-  runCommand(idleHome, ["release", "set", NAME, "--to", idleAddress, "--after", "40s"]);
-  const idle = await startDevice("idle", idleHome, ["--idle-timeout", "1s"]);
-  await idle.fillFields({ Passphrase: "test passphrase" });
-  await idle.clickButtons("Unlock");
-  await idle.waitForText("It still watches your inbox");
   const refusal = await idle.callApi("vault", { method: "list_cached_releases" });
   assert.equal(refusal.message, "Tiwa is locked");
-  // The release may have fired before the lock, but the rehearsal follows it.
   runCommand(idleHome, ["release", "rehearse", "--to", idleAddress]);
   await idle.waitForText("Unlock and check in.");
   await idle.waitForText("New in your inbox");
-  console.error(idle.notifications);
-  await waitUntil(() => new Set(idle.notifications).size === 2);
+  const expected = ["Something new is in your inbox.", "A deadline is approaching. Check in."];
+  await waitUntil(() => expected.every((text) => idle.notifications.includes(text)));
   await idle.checkLayout("idle");
   await idle.clickButtons("Stop watching");
   await idle.waitForText("your inbox is not being watched");

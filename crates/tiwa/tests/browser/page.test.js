@@ -323,11 +323,16 @@ defineStep("unlocking reads each record separately, and then confirms the deadli
   assert.deepEqual(new Set(calls), new Set([...listings, DIRECTORY_NAME, PAGE_NAME, "will.txt"]));
 });
 
-defineStep("replacing a fired record is refused, without a dialog", async () => {
+defineStep("a fired record can be replaced, and its release stays listed", async () => {
   await owner.dropPaths(writeInput(PAGE_NAME, "replacement"));
-  await owner.waitForText("the record can no longer be changed or removed");
-  await owner.findButton(`Dismiss: ${PAGE_NAME}`).waitFor();
-  assert.equal(await owner.findButton(`Retry: ${PAGE_NAME}`).count(), 0);
+  await owner.waitForText("You would lose the current content");
+  assert.equal(await owner.findText("Recipients would get").count(), 0);
+  await owner.clickButtons("Replace");
+  await owner.findButton(`Delete: ${PAGE_NAME}`).waitFor();
+  assert.equal(runCommand(owner, "get", PAGE_NAME).content, "replacement");
+  /** @type {{name: string, state: string}[]} */
+  const releases = runCommand(owner, "release", "list").releases;
+  assert.equal(releases.find(({ name }) => name === PAGE_NAME)?.state, "fired");
 });
 
 defineStep("another device's cancellation is reported until it is dismissed", async () => {
