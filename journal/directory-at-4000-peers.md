@@ -136,6 +136,20 @@ The first kind counted as repairs, so they would start at 150 a second for 2 min
 Both now start at 35 to 39 a second, and take 15 minutes. A departure still repairs its shards at once. The cost is that those records have 8 shares for that long, and so has a whole shard whose member lacks all its shares.
 The first kind keeps its limit of 5 minutes, at which the last 5,000 start together: two faulty members leave such a write with 5 honest holders, and could inflate the backlog.
 
+## A partition on 320 real peers
+
+One run on 20 machines had the changes above. A machine was lost at second 75, a fifth of the peers were cut off from 154 to 214, and the lost peers' deferred removal came at 190. The log kept making epochs, listed the cut-off peers within 11 s
+and all as resumed within 6 s of the healing, and removed none of them. **The network still collapsed for 50 s after the healing.** Only 28 of about 2,300 due repairs ended before it, and then 3,200 handoffs ran at 65 a second, with about 3,000 packets each.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A shard with 1 removed and 2 silent members was sealed, although 6 seals could not suffice. Those attempts go first, and held the coordinators' slots | About 500 shards stayed sealed for 20 to 40 s. The rest is from reading the code | It waits, like one with 3 silent members |
+| The start times of the other repairs passed meanwhile, and a returning member reset them | The code | A shard that becomes less urgent keeps its start time |
+| The least rate, 40 a second, gave each peer 3 times the handoffs of a network of 4,000 | Computed | Beyond two departures' repairs, shards with 8 members start at one a second for every 18 peers: 14 a second here |
+| With 245 peers that hold seats, the slower rate for missed writes was off | The code | It applies from 160 |
+
+The simulation has no slots and no handoff packets, so it could show none of these. **No run has measured the changes.** They cost time: after 16 of 245 peers are removed, the last shard with 8 members waits 2 minutes instead of 50 s, or 4 under congestion.
+
 ## The release storm
 
 This is computed, for 9,000 firings in a minute among 3,100 leaves. The storm submits no entry, apart from the handoffs of stalled rounds. It loads the directory only through the machines' queues.

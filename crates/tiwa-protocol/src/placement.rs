@@ -6,8 +6,8 @@ mod target;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-pub use target::Placement;
 pub(crate) use target::list_changed_candidates;
+pub use target::{Placement, is_blocked_by_silence};
 use tiwa_crypto::{
     hash::{Digest, hash_value},
     keys::RecordId,

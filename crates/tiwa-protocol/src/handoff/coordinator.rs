@@ -16,8 +16,8 @@ use super::{
     target::Target,
 };
 use crate::{
-    directory::{PeerId, PeerStatus},
-    placement::{MAX_SKIPPED_PEERS, QUORUM},
+    directory::PeerId,
+    placement::{MAX_SKIPPED_PEERS, QUORUM, is_blocked_by_silence},
     time::MonotonicTime,
 };
 
@@ -185,8 +185,7 @@ impl Shard {
     /// Whether no manifest can have enough seals until a silent member resumes or is removed. An
     /// attempt would only hold slots, and seal a shard that can serve again when its members resume.
     pub fn depends_on_silent_members(&self, context: &Context) -> bool {
-        let statuses = self.active.seats.iter().map(|seat| context.get_peer_status(seat.peer_id));
-        statuses.filter(|&status| status != PeerStatus::Silent).count() < QUORUM
+        is_blocked_by_silence(context.directory, &self.active)
     }
 
     /// Counts the versions that this peer has dealt in a handoff that has not stalled.

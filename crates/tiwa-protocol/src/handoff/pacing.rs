@@ -12,8 +12,15 @@ use tiwa_crypto::{hash::hash_value, vss::SHARE_COUNT};
 use super::{context::Context, shard::Shard};
 use crate::{placement::QUORUM, time::MonotonicTime};
 
-/// In the whole network. One epoch has room for about 200 activations.
+/// In the whole network.
 const REPAIR_RATE: Rate = Rate { max_per_s: 150.0, min_per_s: 40.0, peers_per_handoff: 8.0 };
+/// For the repairs of shards with 8 or 9 serving members beyond [`PROMPT_REPAIR_COUNT`]. A handoff takes
+/// about 3,000 packets, and each peer then has the same share of them in a network of any size.
+const BULK_REPAIR_RATE: Rate = Rate { max_per_s: 150.0, min_per_s: 8.0, peers_per_handoff: 18.0 };
+/// The repairs after two departures.
+const PROMPT_REPAIR_COUNT: f64 = 400.0;
+/// In a congested network, [`BULK_REPAIR_RATE`] is this many times lower.
+const BULK_CONGESTION_FACTOR: f64 = 2.0;
 /// Lower, because these handoffs concentrate on the few peers that join, restart or leave.
 const REBALANCE_RATE: Rate = Rate { max_per_s: 50.0, min_per_s: 8.0, peers_per_handoff: 80.0 };
 /// Up to this many storage peers keep connections to each other, which makes a handoff cheap.
@@ -30,7 +37,7 @@ const MAX_DELAY: Duration = Duration::from_secs(300);
 /// The same for a write with 8 shares among over [`MAX_PEERS_WITH_URGENT_GAPS`] peers. A partition of a
 /// minute leaves one in a quarter of the shards, and all that reach the limit start together.
 const MAX_GAP_DELAY: Duration = Duration::from_secs(1800);
-const MAX_PEERS_WITH_URGENT_GAPS: usize = 256;
+const MAX_PEERS_WITH_URGENT_GAPS: usize = 160;
 
 /// The handoffs that may start each second. It follows the peers that share their cost.
 struct Rate {
@@ -89,22 +96,37 @@ impl Backlog {
                 false => f64::from(shard_count),
             };
             let factor = if self.is_congested { CONGESTION_FACTOR } else { 1.0 };
-            earlier_count
-                * match other {
-                    // Such a shard serves no client, so its handoff competes with none.
-                    Priority::Repair(..QUORUM) => {
-                        peer_count as f64 / SHARE_COUNT as f64 / REPAIR_RATE.max_per_s
-                    }
-                    Priority::Repair(_) => REPAIR_RATE.compute_interval_s(peer_count),
-                    Priority::Rebalance(_) | Priority::DoubleGap => {
-                        factor * REBALANCE_RATE.compute_interval_s(peer_count)
-                    }
-                    Priority::SingleGap => factor * SINGLE_GAP_INTERVAL.as_secs_f64(),
+            let interval_s = match other {
+                // Such a shard serves no client, so its handoff competes with none.
+                Priority::Repair(..QUORUM) => {
+                    peer_count as f64 / SHARE_COUNT as f64 / REPAIR_RATE.max_per_s
                 }
+                Priority::Repair(QUORUM) => REPAIR_RATE.compute_interval_s(peer_count),
+                Priority::Repair(_) => {
+                    return self.compute_repair_time_s(earlier_count, peer_count);
+                }
+                Priority::Rebalance(_) | Priority::DoubleGap => {
+                    factor * REBALANCE_RATE.compute_interval_s(peer_count)
+                }
+                Priority::SingleGap => factor * SINGLE_GAP_INTERVAL.as_secs_f64(),
+            };
+            earlier_count * interval_s
         });
         let is_gap = priority == Priority::SingleGap && peer_count > MAX_PEERS_WITH_URGENT_GAPS;
         let max_delay = if is_gap { MAX_GAP_DELAY } else { MAX_DELAY };
         Duration::from_secs_f64(durations_s.sum()).saturating_sub(BURST_DURATION).min(max_delay)
+    }
+
+    /// Returns the time that `shard_count` of this peer's shards with 8 or 9 serving members stand for.
+    fn compute_repair_time_s(&self, shard_count: f64, peer_count: usize) -> f64 {
+        let prompt_count =
+            shard_count.min(PROMPT_REPAIR_COUNT * SHARE_COUNT as f64 / peer_count as f64);
+        let is_slowed = self.is_congested && peer_count > MAX_CONNECTED_PEERS;
+        let factor = if is_slowed { BULK_CONGESTION_FACTOR } else { 1.0 };
+        prompt_count * REPAIR_RATE.compute_interval_s(peer_count)
+            + (shard_count - prompt_count)
+                * factor
+                * BULK_REPAIR_RATE.compute_interval_s(peer_count)
     }
 }
 
@@ -173,8 +195,11 @@ impl Shard {
             QueuePosition { priority, fraction, queued_at: context.now, start_at: context.now }
         });
         // `queued_at` stays, or a member could restart the wait by alternating its status.
-        if position.priority != priority {
-            (position.priority, position.start_at) = (priority, position.queued_at);
+        // With many peers a less urgent shard keeps its start, or a healing would start most at once.
+        let previous = std::mem::replace(&mut position.priority, priority);
+        let is_small = context.directory.get_candidates().len() <= MAX_CONNECTED_PEERS;
+        if priority < previous || (priority > previous && is_small) {
+            position.start_at = position.queued_at;
         }
         Some(position)
     }
@@ -226,6 +251,21 @@ mod tests {
         let delays_s = [(Repair(8), 1.0), (DoubleGap, 0.5), (DoubleGap, 1.0), (SingleGap, 1.0)]
             .map(|(priority, fraction)| backlog.compute_delay(priority, fraction, 3100).as_secs());
         assert_eq!(delays_s, [0, 209, 300, 896]);
+    }
+
+    #[test]
+    fn repairs_after_many_departures_are_slower_in_a_smaller_network_unless_2_members_are_missing()
+    {
+        // At 252 peers, each other shard of this peer stands for 28, so these are 2,016.
+        for (priority, is_congested, expected_s) in [
+            (Repair(8), false, 123),
+            (Repair(8), true, 238),
+            (Repair(7), false, 48),
+            (Repair(7), true, 48),
+        ] {
+            let backlog = Backlog { counts: [(priority, 73)].into(), is_congested };
+            assert_eq!(backlog.compute_delay(priority, 1.0, 252).as_secs(), expected_s);
+        }
     }
 
     /// A release must fire within 10 minutes, of which the grace period takes 2.

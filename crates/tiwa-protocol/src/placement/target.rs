@@ -182,6 +182,19 @@ pub(super) fn find_deferred_member(
     is_deferred.then(|| Candidate::new(peer_id, peer))
 }
 
+/// Whether no handoff of `active` can have enough seals until a silent member resumes or is removed.
+///
+/// Under 7 seals suffice only if all other members are removed. In a large network's mass silence, the
+/// attempts of shards with removed and silent members would otherwise occupy every coordinator.
+pub fn is_blocked_by_silence(directory: &Directory, active: &Configuration) -> bool {
+    let members = active.seats.iter().filter_map(|seat| directory.get_peer(seat.peer_id));
+    let count_members = |status| members.clone().filter(|peer| peer.status == status).count();
+    count_members(PeerStatus::Silent) > SHARE_COUNT - QUORUM
+        || (members.clone().any(|peer| peer.is_removal_deferred)
+            && count_members(PeerStatus::Active) < QUORUM
+            && directory.has_large_core())
+}
+
 /// With a large core, 2 members in a mass silence stay while the other 7 serve, and no join starts.
 /// A cut-off fifth of the peers would otherwise move the seats of 30% of the shards, and then back.
 fn is_awaiting_two_members(directory: &Directory, active: &Configuration) -> bool {

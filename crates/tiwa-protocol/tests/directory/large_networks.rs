@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tiwa_protocol::{
     directory::{PeerStatus::*, *},
-    placement::{Placement, ShardId},
+    placement::{Placement, ShardId, is_blocked_by_silence},
 };
 
 use crate::fixture::{Fixture, advance_epoch};
@@ -117,5 +117,23 @@ fn returning_peer_gets_a_penalty_unless_its_silence_was_one_of_many() {
         let resumed =
             resume_peer(&fixture, &silence_peers(&fixture, &directory, &peer_ids), peer_ids[0]);
         assert_eq!(resumed.get_penalty(peer_ids[0]).is_some(), has_penalty);
+    }
+}
+
+#[test]
+fn shard_with_a_removed_member_waits_for_2_members_of_a_mass_silence_but_not_for_1() {
+    let (fixture, directory) = found_network();
+    let active = directory.get_configuration(SHARD);
+    let members = active.seats.map(|seat| seat.peer_id);
+    let silenced = silence_peers(&fixture, &directory, &members[..1]);
+    let removed = (0..8).fold(silenced, |earlier, _| advance_epoch(&earlier, &[]));
+    assert_eq!(get_status(&removed, members[0]), Removed);
+    for (silent_count, is_blocked) in [(1, false), (2, true)] {
+        let guards = (20..30).map(PeerId);
+        let peer_ids = Vec::from_iter(guards.chain(members[1..=silent_count].iter().copied()));
+        let deferred = silence_peers(&fixture, &removed, &peer_ids);
+        assert_eq!(is_blocked_by_silence(&deferred, &active), is_blocked);
+        let expired = (0..110).fold(deferred, |earlier, _| advance_epoch(&earlier, &[]));
+        assert!(!is_blocked_by_silence(&expired, &active));
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     directory::{Activation, ActivationProposal, Directory, Entry, PeerId, PeerStatus},
     placement::{
         ConfigurationId, Placement, QUORUM, ShardId, compute_score, derive_committee_key,
-        list_changed_candidates,
+        is_blocked_by_silence, list_changed_candidates,
     },
     time::MonotonicTime,
 };
@@ -98,8 +98,7 @@ impl Handoffs {
             self.queues.iter_mut().for_each(|queue| _ = queue.remove(&shard));
             let (active, placement) =
                 (new.get_configuration(shard), Placement::compute(new, shard, &[]));
-            let statuses = active.seats.map(|seat| new.get_listed_peer(seat.peer_id).status);
-            if statuses.iter().filter(|&&status| status != PeerStatus::Silent).count() < QUORUM {
+            if is_blocked_by_silence(new, &active) {
                 self.running.remove(&shard);
             } else if let Some(handoff) = self.running.get_mut(&shard) {
                 let is_obsolete = |(_, seats): &mut (_, [(PeerId, u32); 9])| {
