@@ -28,6 +28,18 @@ An index of up to 256 KiB, about 100 saved records, is still one file. An update
 
 In the test, 100 updates of different records rewrite the base 1 to 3 times.
 
+## Copies
+
+A load still cloned every record, because callers own their `Index`, and a save makes about 20 copies. The lab found it: batches of 1,000 new names took 83, 87, 105 and 125 s, and the last 800 took 137 s. Cloning and freeing were over half of the client's profile.
+
+| Option | Outcome |
+|---|---|
+| Share each record's receipts | Already in that run. The names and the map itself remain |
+| A persistent map from a library | `imbl` has the interface and a diff, but is under the MPL. `rpds` has no diff |
+| **256 shared buckets by the first byte of the record index** | Chosen: 100 lines, and the same encoding. A copy takes 130 reference counts, and a comparison skips shared buckets |
+
+[A batch](a-reporters-tasks.md) now takes the same time among 200 names and among 4,000.
+
 ## What remains
 
-A load still clones every record, because callers own their `Index`, and a new process decodes the whole base once. Moving the receipts out of the index would shrink both about tenfold.
+A new process decodes the whole base once. Moving the receipts out of the index would shrink it about tenfold.

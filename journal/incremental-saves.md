@@ -80,11 +80,7 @@ Reuse adds one danger: an overwrite no longer replaces a lost chunk. The root th
 
 ## Chunks of a release
 
-The aim was to delete the unused chunks of a record with a release too. It conflicts with the promise that nobody can delete a fired record's chunks, even with the recovery phrase. A chunk's members do not know its root, and the root's members give the owner the same after the firing as before. So whatever lets the owner delete a chunk before the firing lets a captor delete it afterwards.
-
-The first version derived the chunks' keys from the seed. We kept the promise instead: a root with a release omits the secret. What stays on the network is now the changed data, and not the whole directory for each edit.
-
-Both are possible only with a change of the members. One is a second shared secret, which they give to the owner only until the firing, and reshare in handoffs.
+At first a root with a release dropped the secret that deletes its chunks, so they stayed on the network. A [companion record](chunks-of-a-release.md) now keeps it until the firing.
 
 ## Renaming a record
 
