@@ -252,7 +252,8 @@ impl Client {
         content: Option<(Plaintext, Option<ReleaseDraft>)>,
         precondition: Precondition,
     ) -> Result<SavedWrite, ClientError> {
-        self.run_write(keys, content, precondition, WriteOptions::default(), ready(())).await
+        let options = WriteOptions { defers_token: true, ..WriteOptions::default() };
+        self.run_write(keys, content, precondition, options, ready(())).await
     }
 
     /// Stages the version, and signs no commit before `commit_barrier` has completed.
@@ -291,27 +292,37 @@ impl Client {
                 None => driver.set_token(token.await),
             }
         }
-        let configuration = self.network().get_configuration(&keys.record_id());
-        let operation = WriteOperation::with_release(
-            keys.clone(),
-            configuration,
-            content.clone(),
-            precondition,
-            self.clock.now(),
-            &mut rand::rng(),
-        )?
-        .with_abandoned_version(activity.get_last_staged_version())
-        .defer_commit();
-        // An unboxed operation enlarges every caller's future, and overflows an unoptimized stack.
-        let mut operation = Box::new(match options {
-            WriteOptions { tags_version: true, .. } => operation.tag_versions(&mut rand::rng()),
-            WriteOptions { keeps_marker: true, .. } => operation.keep_marker(&mut rand::rng()),
-            _ => operation,
-        });
-        // The caller may drop this future while members stage the version.
-        activity.set_last_staged_version(operation.version());
-        if let Some(token) = deferred_token {
-            Box::pin(driver.stage_until_token(&mut operation, token)).await?;
+        let create_operation = || {
+            let configuration = self.network().get_configuration(&keys.record_id());
+            let operation = WriteOperation::with_release(
+                keys.clone(),
+                configuration,
+                content.clone(),
+                precondition,
+                self.clock.now(),
+                &mut rand::rng(),
+            )?
+            .with_abandoned_version(activity.get_last_staged_version())
+            .defer_commit();
+            // An unboxed operation enlarges every caller's future, and overflows an unoptimized stack.
+            let operation = Box::new(match options {
+                WriteOptions { tags_version: true, .. } => operation.tag_versions(&mut rand::rng()),
+                WriteOptions { keeps_marker: true, .. } => operation.keep_marker(&mut rand::rng()),
+                _ => operation,
+            });
+            // The caller may drop this future while members stage the version.
+            activity.set_last_staged_version(operation.version());
+            Ok::<_, ClientError>(operation)
+        };
+        let mut operation = create_operation()?;
+        if let Some(token) = deferred_token
+            && let Some(result) = Box::pin(driver.stage_until_token(&mut operation, token)).await
+        {
+            // The unpaid version must get no commit, but an existing record needs no token.
+            drop(driver);
+            driver = self.start_driver(keys.record_id()).await?;
+            driver.set_token(result);
+            operation = create_operation()?;
         }
         driver.run_until(&mut *operation, WriteOperation::is_staged).await;
         if operation.is_staged() {

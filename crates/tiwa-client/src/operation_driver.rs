@@ -162,19 +162,25 @@ impl OperationDriver {
         true
     }
 
-    /// Stages `operation` unpaid until `token` has arrived, or the operation has ended.
+    /// Stages `operation` unpaid until `token` has arrived, or members have rejected it. Returns the result
+    /// of `token` if the write must start again with that: after an error, or if it came too late.
     pub async fn stage_until_token(
         &mut self,
         operation: &mut WriteOperation,
-        token: impl Future<Output = Result<Option<StorageToken>, TokenError>>,
-    ) -> Result<(), TokenError> {
+        mut token: impl Future<Output = Result<Option<StorageToken>, TokenError>> + Unpin,
+    ) -> Option<Result<Option<StorageToken>, TokenError>> {
         self.admission.defer_token();
-        tokio::select! {
+        let result = tokio::select! {
             biased;
-            token = token => self.admission.set_token(token?),
-            () = self.run_until(operation, |_| false) => {}
+            result = &mut token => Some(result),
+            () = self.run_until(operation, |_| false) => None,
+        };
+        match result {
+            Some(Ok(token)) => self.admission.set_token(token),
+            None if operation.is_staged() => return Some(token.await),
+            result => return result,
         }
-        Ok(())
+        None
     }
 
     pub fn set_token(&mut self, result: Result<Option<StorageToken>, TokenError>) {

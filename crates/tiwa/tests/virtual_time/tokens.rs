@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tiwa_client::{
-    ClientError, Invitation, TokenError, Vault,
+    Client, ClientError, Invitation, Plaintext, Precondition, RecordKeys, TokenError, Vault,
     vault::{Progress, PutMode, RecordInfo, VaultError},
 };
 use tiwa_protocol::{
@@ -250,5 +250,33 @@ fn stopped_issuer_delays_no_save_by_10_s() {
             println!("record {index} took {elapsed:?} of virtual time");
             assert!(elapsed.as_secs() < 10);
         }
+    });
+}
+
+#[test]
+fn overwrite_without_a_known_version_succeeds_although_the_issuer_is_down() {
+    run_scenario(12, 1, async |cluster| {
+        set_issuers(cluster, 1).await;
+        let (owner, vault) = cluster.create_owner();
+        let client = Client::new(vault.network(), &owner.seed);
+        let (network_id, key) =
+            (cluster.genesis.genesis.compute_network_id(), &cluster.group_keys[0]);
+        client
+            .add_invitation(&Invitation::sign(network_id, GroupId(0), 3, rand::random(), key))
+            .unwrap();
+        client.refill_tokens(3).await.unwrap();
+        let write_record = async |record_index| {
+            let keys = RecordKeys::derive(&owner.seed, &network_id, record_index);
+            let plaintext = Plaintext { name: String::new(), content: Vec::new() };
+            Box::pin(client.write(&keys, Some(plaintext), Precondition::Overwrite(None))).await
+        };
+        write_record(0).await.unwrap().wait_for_all_receipts().await;
+        cluster.kill_peers(&cluster.list_peers_with_role(Role::Storage)[..1]).await;
+        assert!(write_record(0).await.unwrap().version().sequence() >= 2);
+        let result = write_record(1).await;
+        assert!(
+            matches!(result, Err(ClientError::Token(TokenError::IssuerUnavailable))),
+            "{result:?}"
+        );
     });
 }
