@@ -117,7 +117,7 @@ impl CircuitRequest for OutgoingRequest {
                 ExpectedContent::Omitted if read.stripe_index.is_none() => Some(0),
                 _ => None,
             },
-            RequestTemplate::Complete(request) => request.is_final_step().then_some(0),
+            RequestTemplate::Complete(request) => request.allows_early_reply().then_some(0),
         }
     }
 

@@ -58,9 +58,11 @@ impl Request {
         matches!(self, Self::Store(_) | Self::Commit(_) | Self::CheckIn { .. })
     }
 
-    /// Whether the request is a commit without a piece or a check-in, with or without an admission.
-    pub(crate) fn is_final_step(&self) -> bool {
+    /// Whether the request is a commit without a piece or a check-in, with or without an admission, or
+    /// the exchange of one token.
+    pub(crate) fn allows_early_reply(&self) -> bool {
         match self {
+            Self::Issue(request) => request.blinded_messages.len() == 1,
             Self::Admitted(request, _) => matches!(
                 **request,
                 WriteRequest::Commit(StoreRequest { part: None, .. }) | WriteRequest::CheckIn(..)
