@@ -40,6 +40,7 @@ datagram socket in the default dialer, and passed.
   In the [runs on 48 peers](link-delay.md#variants), 7 of 15 with QUIC had a read p99 of 3 to 12 s, and none of 3 with TCP. Delay now leaves at least 128 KiB. One later run logged such a decrease, with 813 bytes in flight. Those runs were not repeated.
 - Two lost jumbo packets counted as frequent loss, on entry links too. The threshold now follows the MTU.
 - The emulator suspended its delay while clients connected, so every later round trip looked like a queue. [The same mistake](transport.md) had been made with entry links.
+- **A thin link still sends too much.** At 384 kbit/s and 600 ms, a save of 300 kB sent 2.7 times its bytes. The guess was the first window and its restart, so both are now smaller there. That changed nothing; hedges are the next suspect.
 
 ## Costs
 

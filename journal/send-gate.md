@@ -55,6 +55,22 @@ The margin now follows the tail, from 25 to 55 ms, so equal machines do not pay 
 **Circuits beyond 850 ms no longer count.** On 1,600 real peers, 2% of the paths took 3 to 4 s, and a slow relay of a small core is on 8% or more. Once they exceeded 3%, the slot rose to 850 ms, which hid none of them.
 With 15% of the circuits at 1.4 s and the others at 400 ms, the slot is now 425 ms. An earlier rule had ignored the slowest fifth whatever their time, and [leaked 74%](early-replies.md#the-slots-leaked-already); a circuit that the slot can hide still raises it.
 
+## Result
+
+With the gate, the new margin and a quarter of the small operations without early replies, the stalling network scored a top-1 of 0.75% (0.3 to 2.2) in 400 trials, for an observer that is told more than before.
+True positives at 1% false positives stayed at 22%. On equal machines they are 20%, against 14% in the last published table, which had neither leaf ticks nor next steps.
+
+## Saves
+
+On 320 real peers at peak, reads then met their requirement and saves did not: 1,641 ms at the median and 3,318 at p99, in 8,856 saves. The 29% that were new records explained both.
+
+| A new record | Measured (ms) | Cause | Change |
+|---|---|---|---|
+| Waits for its token | 780 | The exchange waited for the first slot, and only a vault staged a record meanwhile | It gets an early reply. The issuer follows from the voucher, so a late path shows no shard |
+| Commits, up to 64 KiB | 801, against 682 for an overwrite | The test for an early reply did not match a commit inside an admission. That also showed its guard which commits have a token | It matches |
+
+Queued saves of one record pass no gate, since each delay would add to all later ones. None of these changes was measured on real machines.
+
 ## Not built
 
 | Idea | Computed gain | Why not |
