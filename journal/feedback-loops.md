@@ -56,3 +56,32 @@ Whoever can delay a relay's packets by 300 ms can now lower its links' rates to 
 
 These showed the jump to 400. They also showed that the test could not pass: padding at 200 cells a second is much of the CPU time, and the rate could not fall. The stricter budget gained too little to risk on machines that
 [refusals do not relieve](delivered-capacity.md#what-real-machines-refuted).
+
+With all changes, and a lowest rate of 50, the ceiling followed the CPU time down, to 100. The medians were 1.4, 4.0 and 4.0 s, and 5.5% of reads and 0.8% of check-ins were refused. With the stricter budget they were
+0.9, 5.6 and 3.5 s, and 9.4% and 0.6%. Either way the ceiling needs 20 s to get there, and the operations that were admitted meanwhile fail after 20 s or more. A vote that names the sustained rate would take one step.
+
+## Real peers
+
+[The table](../docs/overload.md#capacity-and-measurements) is of `d23b8dad`. Its second row and the row with loss are of an earlier state, in which core links slowed down at 500 ms and a pause still cleared the demand.
+That state also had these results:
+
+| Case | Earlier state | `d23b8dad` |
+|---|---|---|
+| Read p99 of `reference.json`, seed 23, in which a guard departs; it was 1.84 s | 1.07 s | 1.08 s |
+| Bytes per useful byte there | 20.8 | 19.3 |
+| p99 after a guard, a relay, or 2 relays stop | 1.4, 1.5, 1.9 s | 1.8, 1.7, 2.1 s; the host took more CPU time |
+| Other records beside hot ones; it was 3.3 s | 3.2 s | 1.7 s |
+
+The last row's gain is the headroom at low rates. The hot record was not the cause: its owner's reads share one download, and the frames were 40% used. A read of 2 MiB takes 2 s on idle links at 50 cells a second, so a
+light load pushes it past 3 s. Thresholds of 62% of the usual ones raised the rate only to 62; 44% raised it to 125. That costs padding at light load, and none at idle or at peak.
+
+**The two runs at 3 times the capacity differ in both the build and the cores.** The load generator and the peers need about 15 cores, so a starved generator is the probable cause of the second, in which guards refused a sixth as
+many operations. A regression was not excluded.
+
+## What remains
+
+- One more run of the virtual-time measurement, on `d23b8dad` with unseeded random numbers, had a median of 6.5 s at the full load and 3.1 s at a third. That fails its check for 3 s.
+- On 320 peers, the handoffs after a healed partition saturated the machines for 50 s. A minute later 9 guards still refused 3% of all operations, with frames 41% used and the rate at its ceiling. Users stay with their standbys, and a guard
+  cannot use another's budget; that cause was not isolated.
+- `measure_reads_while_a_tenth_of_31_relays_stop` still refuses 2 reads, in the second second after the stop. The others have p99 1.6 s.
+- A flood at one member needs a priority that relays can see. If the guard sets it, it can mark a user. If the client sets it, in the layers, the limit applies to a connection, and a flood opens more.

@@ -34,6 +34,8 @@ Virtual time, 12 peers with 3 guards, 80 ms round trips, 240 users who each read
 
 The last row's limit is 2.96 s, since a read passes that uplink twice. Users opened about 200 connections in both builds: before to replace working ones, and now once each for a race that the guard won.
 
+On 64 real peers, [read p99 with a departing guard](feedback-loops.md#real-peers) fell from 1.84 s to 1.07 and 1.08 s.
+
 ## Cost
 
 A standby sees the address after a stall of 0.4 to 1.7 s, instead of 1 s, and also in the 2 minutes after an operation. It learns no record, and the stall does not depend on the committee.
