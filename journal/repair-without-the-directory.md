@@ -61,6 +61,7 @@ Witnesses finalize when 7 are left, so with a quorum of 7 one hostile witness bl
 - **The first handoff left every record unconfirmed,** in 6 of 120 seeds in which all 9 members depart. The new members learn of their seats from the first replica's announcement, and one coordinated at once with the replicas that it knew. A second handoff completed the records 3 s later. A coordinator now waits for replicas and restarts with them, and signers delay a proposal that omits one. Then 0 of 200 seeds failed.
 - **A candidate that missed the last activation** answers probes and never becomes a replica, which blocks its index like a liar. It was the simulator that never repeated a lost epoch. The product has no rule against it.
 - **The first planted defects were not found.** A lying coordinator merged its own true seal, which never passes the simulator's filter. And a lost check-in of 60 s hides behind the grace period of 120 s, so the scenario now cancels the release instead.
+- **Six of 12 defects that were planted in the product passed every scenario:** writes after a statement, either decision after the other, no further pass, fragments not taken from replicas, and replicas that count as seals. Redundancy hid them, since 90 s between departures leave 9 holders. `stall_tests.rs` now has a minimal case for each.
 - **Any peer can claim to be a replica,** and only the 5 dealings that a merge uses are verified. A review found that false ones could decide which fallback a manifest keeps. Those comparisons now count only members.
 - **The first run on 64 peers used up the emulator's 20,000 file descriptors.** It kept every abandoned connection to a paused peer open.
 

@@ -44,6 +44,16 @@ fn assert_records_are_kept(mut cluster: Cluster) {
     assert_eq!(cluster.into_report().0.failures, []);
 }
 
+/// Clients still reach `peer_ids`.
+fn cut_peer_links(cluster: &mut Cluster, peer_ids: &[PeerId]) {
+    for other in cluster.list_peer_ids() {
+        cluster
+            .stall_faults
+            .cut_links
+            .extend(peer_ids.iter().flat_map(|&id| [(id, other), (other, id)]));
+    }
+}
+
 /// Returns the bytes that peers send in `duration`.
 fn measure_sent_bytes(cluster: &mut Cluster, duration: Duration) -> usize {
     let initial_bytes = cluster.metrics.sent_bytes;
@@ -155,14 +165,79 @@ fn members_that_answer_slowly_get_no_replica_and_suspend_nobody() {
 #[test]
 fn peers_that_are_cut_off_from_the_others_do_not_suspend() {
     let (mut cluster, members) = start_cluster(4);
-    for (&from, to) in members[..2].iter().flat_map(|id| std::iter::repeat(id).zip(0..120)) {
-        cluster.stall_faults.cut_links.extend([(from, PeerId(to)), (PeerId(to), from)]);
-    }
+    cut_peer_links(&mut cluster, &members[..2]);
     cluster.start_stall();
     assert!(!cluster.run_until(Duration::from_secs(300), |it| it.count_suspended_members() > 0));
     cluster.stall_faults.cut_links.clear();
     // The members stay, so only the replicas' erasure needs this handoff.
     assert_eq!(cluster.list_complete_replicas().len(), 2);
+    cluster.recover_from_stall();
+    assert_records_are_kept(cluster);
+}
+
+#[test]
+fn suspended_members_answer_no_client_and_no_witness_finalizes_what_it_has_cancelled() {
+    let (mut cluster, members) = start_cluster(4);
+    cluster.start_stall();
+    cut_peer_links(&mut cluster, &members[..3]);
+    let count_pieces = |cluster: &mut Cluster| -> usize {
+        members[3..].iter().map(|&member| cluster.get_peer(member).store.piece_count()).sum()
+    };
+    cluster.run_for(DEPARTURE_INTERVAL);
+    assert_eq!((cluster.count_suspended_members(), cluster.read_records()), (6, 4));
+    let (first_index, piece_count) = (cluster.report.history.len(), count_pieces(&mut cluster));
+    cluster.run_operations(OperationKind::Overwrite);
+    assert_eq!(
+        (cluster.count_failed_operations(first_index), count_pieces(&mut cluster)),
+        (4, piece_count)
+    );
+    cluster.stall_faults.cut_links.clear();
+    cluster.resume_committee(&members);
+    cluster.save_records();
+    cluster.recover_from_stall();
+    assert_eq!(cluster.finalization_count, 0);
+    assert_records_are_kept(cluster);
+}
+
+#[test]
+fn earlier_replicas_recover_later_writes_and_hand_over_their_fragments_before_the_activation() {
+    let (mut cluster, members) = start_cluster(4);
+    cluster.start_stall();
+    cluster.stop_peers_gradually(&members[..2]);
+    cluster.save_records();
+    cluster.stop_peers_gradually(&members[2..3]);
+    // Two members and 3 replicas are left, and the directory returns before any further replica.
+    let replicas = cluster.list_complete_replicas();
+    members[3..7].iter().for_each(|&member| cluster.get_peer(member).host = None);
+    cluster.end_stall();
+    cluster.wait_for_handoff();
+    let active = cluster.directory.get_configuration(SHARD);
+    let unseated =
+        Vec::from_iter(replicas.into_iter().filter(|&id| active.find_member_index(id).is_none()));
+    assert!(!unseated.is_empty());
+    unseated.into_iter().for_each(|replica| cluster.get_peer(replica).host = None);
+    cluster.wait_for_repair();
+    assert_eq!((cluster.metrics.handoff_count, cluster.read_records()), (1, 0));
+    assert_records_are_kept(cluster);
+}
+
+#[test]
+fn replicas_of_old_versions_activate_nothing_without_the_members_or_their_statements() {
+    let (mut cluster, members) = start_cluster(4);
+    cluster.start_stall();
+    for pair in members.chunks_exact(2) {
+        cluster.set_partitioned(pair, true);
+        cluster.run_for(DEPARTURE_INTERVAL);
+        cluster.set_partitioned(pair, false);
+        cluster.run_for(Duration::from_secs(30));
+    }
+    assert_eq!(cluster.list_complete_replicas().len(), 8);
+    cluster.save_records();
+    cluster.set_partitioned(&members, true);
+    cluster.end_stall();
+    cluster.run_for(Duration::from_secs(200));
+    assert_eq!(cluster.metrics.handoff_count, 0);
+    cluster.set_partitioned(&members, false);
     cluster.recover_from_stall();
     assert_records_are_kept(cluster);
 }
@@ -174,8 +249,10 @@ fn returning_quorum_waits_for_the_directory_once_the_witnesses_have_finalized() 
     cluster.start_stall();
     cluster.suspend_committee(&members);
     let replicas = cluster.list_complete_replicas();
-    cluster.stop_peers_gradually(&replicas[..2]);
-    cluster.set_partitioned(&members, false);
+    cluster.set_partitioned(&replicas[..2], true);
+    cluster.run_for(DEPARTURE_INTERVAL);
+    assert!(cluster.finalization_count > 0);
+    cluster.set_partitioned(&cluster.list_peer_ids(), false);
     cluster.run_for(Duration::from_secs(120));
     assert_eq!(cluster.count_suspended_members(), 6);
     cluster.recover_from_stall();
