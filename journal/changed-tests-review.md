@@ -68,8 +68,8 @@ This too is model-reviewed, by a model that wrote none of the changes. A script 
 | Nothing asserted that the first reply slot covers unequal delays | `badf907` to `4848d16` | Restored |
 | The flood of short messages would pass if a long one took every cell | `b92c7b7` | Restored |
 | A slow relay on 15% of the circuits raised the first slot to at most 485 ms. One on 8% now raises it to its maximum | `bc63376` | Restored: the slot is 425 ms, since [it ignores circuits that it cannot hide](send-gate.md#the-first-slot) |
-| `copies_that_a_healed_partition_made_obsolete_…` asserted no handoff, and now equal seat counts | `387863a` | Intended: a vacancy is filled before its copy. `newcomer_requests_no_fragment_once_…` covers obsolete copies |
-| `newcomer_that_falsely_claims_progress_…` required a handoff within 5 minutes | `387863a` | Its message is gone. The successor tests a false completion and repairs, but no other join beside it |
+| `copies_that_a_healed_partition_made_obsolete_…` asserted no handoff, and now equal seat counts | `387863a` | Intended: a vacancy is filled before its copy. `newcomer_requests_no_fragment_once_…` covers obsolete copies, and `copies_that_ended_penalties_made_obsolete_…` again allows no handoff |
+| `newcomer_that_falsely_claims_progress_…` required a handoff within 5 minutes | `387863a` | Its message is gone. The successor tests a false completion and repairs, but no other join beside it. `false_reports_of_a_complete_copy_delay_another_join_…` now does |
 | The ignored test of 500 MB counted 100 progress lines | `f22d14e` | Not restored. `reporter.rs` checks progress on small transfers |
 
 - **As strict:** the other cell, frame and tampering tests; the sealed-read model, which has more defects; the token, relay and overload tests; and the vault tests whose content grew so that it still takes a chunk. The slow joins have limits of 10 and 30 s instead of 180 and 660.
