@@ -98,7 +98,7 @@ A release is set on the new name before the old one is removed, so an interrupti
 
 Each new name wrote the catalog's last page, one after the other: about 170 s for 200 files. `put` of several paths now reads all records, saves all entries in two page writes, and writes the records in a window of up to 56. `many_files.rs` took 10.7 and 11.7 s in two runs under the conditions above, and 9.1 s for 200 overwrites. The cost is that members can relate those records by their times.
 
-`ls --long` still reads every record. Sizes in the catalog would make each overwrite write a page too, which would show its members every overwrite.
+[Later figures](a-reporters-tasks.md) are of the reference network.
 
 ## Tests
 
