@@ -200,6 +200,8 @@ impl Vault {
                 return Err(VaultError::DeadlinePassed);
             }
             let mut draft = self.draft_release(&keys, note, deadline_ms, policy.interval_ms)?;
+            // A second pass adds no index entry, and so would not learn of revoked check-in keys.
+            draft.policy.apply_revocations(policy.count_revocations());
             draft.policy.supersede_check_in(target.check_in_ms, deadline_ms);
             let plan = ReleasePlan {
                 is_content_seen: record.is_seen,
