@@ -110,7 +110,12 @@ fn run_circuit(
             let outputs = relay
                 .run_step(move |relay, rng| relay.handle_tick(now, |_| Default::default(), rng));
             for RelayOutput { link_id, bytes, .. } in outputs {
-                in_flight.extend((bytes[0] != 0).then_some((sender, link_id, bytes)));
+                // An empty message stands for a frame of dummies, without which a link is silent.
+                in_flight.push_back((
+                    sender,
+                    link_id,
+                    if bytes[0] == 0 { Vec::new() } else { bytes },
+                ));
             }
         }
         while let Some((sender, link_id, bytes)) = in_flight.pop_front() {
@@ -138,6 +143,9 @@ fn run_circuit(
                     relay.deliver_bytes(&bytes, move |relay, bytes, rng| {
                         relay.handle_message(get_link_id(sender), bytes, now, rng)
                     });
+                    if bytes.is_empty() {
+                        continue;
+                    }
                     relay.add_case("relay-message", &bytes, |bytes| Some(bytes.to_vec()));
                     if sender != GUARD_ID {
                         add_layer_case(relay, receiver, bytes.clone());
