@@ -46,8 +46,14 @@ pub(crate) enum IssuerAnswer {
 pub(crate) struct SilentIssuers(Arc<Mutex<BTreeMap<PeerId, Instant>>>);
 
 impl SilentIssuers {
-    pub fn insert_peer(&self, peer_id: PeerId) {
-        self.lock_peers().insert(peer_id, Instant::now() + SILENCE_DURATION);
+    /// Forgets the others, which may have returned, if the client has no alternative to `peer_id`: it
+    /// was already silent, or all `signing_ids` now are.
+    pub fn insert_peer(&self, peer_id: PeerId, mut signing_ids: impl Iterator<Item = PeerId>) {
+        let mut peers = self.lock_peers();
+        let was_silent = peers.insert(peer_id, Instant::now() + SILENCE_DURATION).is_some();
+        if was_silent || signing_ids.all(|id| peers.contains_key(&id)) {
+            peers.retain(|&id, _| id == peer_id);
+        }
     }
 
     pub fn list_peers(&self) -> Vec<PeerId> {
@@ -140,5 +146,21 @@ fn verify_reply(pending: &PendingRequest, message: &[u8]) -> Option<IssuerAnswer
         Err(IssuerRefusal::InvalidPayment) => Some(IssuerAnswer::Batch(None)),
         Err(IssuerRefusal::Unavailable | IssuerRefusal::Malformed) => None,
         Ok(batch) => Some(IssuerAnswer::Batch(Some(pending.unblind_batch(&batch)?))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_silent_issuers_are_tried_again_when_no_other_remains() {
+        let issuers = SilentIssuers::default();
+        let mark_silent = |id| {
+            issuers.insert_peer(PeerId(id), (0..3).map(PeerId));
+            Vec::from_iter(issuers.list_peers().into_iter().map(|peer_id| peer_id.0))
+        };
+        let expected = [vec![0], vec![0, 1], vec![2], vec![0, 2], vec![0]];
+        assert_eq!([0, 1, 2, 0, 0].map(mark_silent), expected);
     }
 }

@@ -217,7 +217,13 @@ impl Client {
             );
             match answer.await? {
                 IssuerAnswer::Reassigned => {}
-                IssuerAnswer::Silence(peer_id) => self.silent_issuers.insert_peer(peer_id),
+                IssuerAnswer::Silence(peer_id) => {
+                    let latest = self.network();
+                    let issuers = latest.directory().issuers().iter();
+                    let signing_ids =
+                        issuers.filter_map(|it| latest.directory().find_signing_peer(it));
+                    self.silent_issuers.insert_peer(peer_id, signing_ids)
+                }
                 IssuerAnswer::Batch(batch) => {
                     if let Some(signature) = batch.and_then(|mut batch| batch.signatures.pop()) {
                         return Ok(Some(StorageToken(signature)));
