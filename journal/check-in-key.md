@@ -26,7 +26,8 @@ The offset had 22 bits of milliseconds. A second packed form counts units of 70 
 
 The first version of the revocation read the deadline and then wrote. A check-in on another device between the two was lost, so it now queries again. The deadline model and its review found three more faults:
 
-- A faulty member can hide that check-in below an absurd time, which the second query ignored. It now keeps up to 10 years.
+- An absurd time can hide that check-in from the second query. The first fix repeated any time up to 10 years, and was worse: a revoked key signs its latest time, honest members store that, and the owner then postponed
+  the release by 10 years. A review found it, and the model lacked the property. The second query now repeats at most a check-in of the present time.
 - A third device's check-in under the new policy hides it too. That loses nothing unless it was a postponement, so a postponement now reads the index again and repeats itself.
 - A laptop that sleeps between the query and the write would save a deadline that has passed. It signs no commit after half an interval.
 

@@ -22,6 +22,8 @@ use super::{
 use crate::{Policy, client::WriteOptions, stopwatch::Stopwatch};
 
 const MAX_CONCURRENT_REWRITES: usize = 16;
+/// The longest random extension of a check-in.
+const MAX_EXTENSION_MS: u64 = 600_000;
 
 /// The outcome of [`Vault::revoke_check_in_key`].
 #[derive(Debug)]
@@ -112,7 +114,12 @@ impl Vault {
         let earlier_ms = status.check_in_ms.filter(|&it| it < policy.check_in_offset_ms);
         let mut deadline_ms = policy.compute_deadline_ms(status.check_in_ms);
         let lost_deadline_ms = (old_policy.compute_deadline_ms(earlier_ms))
-            .min(status.time_ms + MAX_INTERVAL_MS)
+            // The revoked key's latest time, which members still store, counts as a check-in of now.
+            .min(
+                status.time_ms
+                    + policy.interval_ms
+                    + MAX_EXTENSION_MS.min(policy.interval_ms / 100),
+            )
             .max(pass.until_ms.unwrap_or(0));
         if lost_deadline_ms > deadline_ms {
             let lead_ms = lost_deadline_ms.saturating_sub(status.time_ms + policy.interval_ms);

@@ -43,6 +43,8 @@ pub struct SeedChange {
     previous_seed: Option<Secret>,
     /// The names whose release the old seed still has.
     pub unmoved_names: BTreeSet<String>,
+    /// As in [`SeedChangeReport`].
+    pub cancelled_names: BTreeSet<String>,
 }
 
 /// An event of a running change of the seed.
@@ -64,6 +66,8 @@ pub struct SeedChangeReport {
     pub fired_names: Vec<String>,
     /// The names of the further copies of records that the old seed changed after their first copy.
     pub conflict_names: Vec<String>,
+    /// The names whose release this device knew, and another has cancelled before it could move.
+    pub cancelled_names: Vec<String>,
 }
 
 /// Gets each [`SeedChangeProgress`].
@@ -101,7 +105,7 @@ impl Vault {
     ) -> Result<Self, VaultError> {
         let _change_lock = self.lock_seed_change()?;
         let mut change: SeedChange = next.state.load_cache(CHANGE_FILE_NAME)?;
-        let names = self.refresh_catalog().await?.list_names();
+        let names = self.list_names_to_move().await?;
         let records = Box::pin(next.copy_records(self, &names, &mut change, on_progress)).await?;
         for name in
             Vec::from_iter(change.copies.keys().filter(|it| !records.contains_key(*it)).cloned())
@@ -116,6 +120,11 @@ impl Vault {
             self.authorize_move(name, record)?;
             change.unmoved_names.insert(name.clone());
         }
+        let external = self.list_external_changes(&self.list_cached_releases()?)?.into_iter();
+        change.cancelled_names = external.filter(|it| it.is_cancelled).map(|it| it.name).collect();
+        // The cache drops a removed record once its marker is reclaimed.
+        let uncached = self.list_uncached_seen_names(&self.state.load_index()?);
+        change.cancelled_names.extend(uncached);
         let locks = self.read_all_locks().await?;
         if !locks.is_empty() || !change.unmoved_names.is_empty() {
             next.add_moved_locks(&locks).await?;
@@ -200,6 +209,15 @@ impl Vault {
         let texts: Vec<String> =
             self.state.load_cache(FORMER_IDENTITIES_FILE_NAME).unwrap_or_default();
         zeroize::Zeroizing::new(texts).iter().flat_map(|text| text.parse()).collect()
+    }
+
+    /// A thief can erase a name from the catalog, and its release would still fire.
+    pub(super) async fn list_names_to_move(&self) -> Result<BTreeSet<String>, VaultError> {
+        let (cache, stored) = tokio::try_join!(
+            Box::pin(self.refresh_catalog()),
+            Box::pin(self.read_release_index())
+        )?;
+        Ok(cache.list_names().into_iter().chain(stored.index.entries.into_keys()).collect())
     }
 
     pub(super) fn lock_seed_change(&self) -> Result<File, VaultError> {

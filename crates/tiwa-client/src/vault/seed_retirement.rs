@@ -35,8 +35,17 @@ impl Vault {
         let _change_lock = self.lock_seed_change()?;
         let Some(previous) = &self.open_previous_vault() else { return Ok(Default::default()) };
         let mut change: SeedChange = self.state.load_cache(CHANGE_FILE_NAME)?;
-        let names = previous.refresh_catalog().await?.list_names();
+        let names = previous.list_names_to_move().await?;
         let records = Box::pin(self.copy_records(previous, &names, &mut change, &|_| {})).await?;
+        let cache = self.state.load_releases([])?;
+        for name in &change.unmoved_names {
+            let new_name = change.copies.get(name).map_or(name, |(_, new_name)| new_name);
+            let copy = cache.records.get(&derive_record_index(&self.seed, new_name));
+            if records.get(name).into_iter().chain(copy).all(|record| record.as_release().is_none())
+            {
+                change.cancelled_names.insert(name.clone());
+            }
+        }
         change.unmoved_names.retain(|name| records.contains_key(name));
         let entry_versions = self.add_moved_entries(&records, &change).await?;
 
@@ -88,6 +97,7 @@ impl Vault {
         let copies = change.copies.iter().filter(|&(name, (_, new_name))| name != new_name);
         report.conflict_names = copies.map(|(_, (_, new_name))| new_name.clone()).collect();
         report.fired_names.sort();
+        report.cancelled_names = Vec::from_iter(change.cancelled_names.iter().cloned());
         Ok(SeedChangeReport { record_count: change.copies.len(), ..report })
     }
 
@@ -229,7 +239,7 @@ impl Vault {
         Ok(latest.map(|(record, content)| (record, Plaintext { name: name.to_owned(), content })))
     }
 
-    /// Empties the catalog and both release indexes, unless the catalog has a name beyond `names`.
+    /// Empties the catalog and both release indexes, unless one has a name beyond `names`.
     async fn delete_lists(&self, names: &BTreeSet<String>) -> Result<(), VaultError> {
         let index = self.refresh_catalog().await?;
         if !index.list_catalog_names().is_subset(names) {
@@ -242,6 +252,9 @@ impl Vault {
         }
         let key_state = self.read_release_index().await?.index.key_state;
         let clear_index = |index: &mut ReleaseIndex| {
+            if !index.entries.keys().all(|name| names.contains(name)) {
+                return Err(VaultError::Contention);
+            }
             let is_empty = index.entries.is_empty()
                 && index.locks.is_empty()
                 && index.key_state == KeyState::default();

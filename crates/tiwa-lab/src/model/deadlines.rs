@@ -28,6 +28,7 @@ enum Defect {
     KeepsOffset,
     SkipsSecondQuery,
     CommitsLate,
+    RepeatsAnyTime,
     TrustsRacingPostponement,
 }
 
@@ -145,6 +146,8 @@ impl DeadlineModel {
                         Some(Defect::SkipsSecondQuery | Defect::DropsDeadline)
                     )
                 {
+                    let is_limited = self.defect != Some(Defect::RepeatsAnyTime);
+                    let time_ms = if is_limited { time_ms.min(state.time_ms) } else { time_ms };
                     state.store_check_in(time_ms + offset_ms);
                 }
                 Revocation::Complete
@@ -222,6 +225,10 @@ impl Model for DeadlineModel {
         state.has_revoked_key_moved_deadline |= is_revoked
             && matches!(action, Action::UseKey | Action::InjectCheckIn)
             && state.compute_deadline_ms() != previous.compute_deadline_ms();
+        state.has_revoked_key_moved_deadline |= is_revoked
+            && action == Action::ContinueRevocation
+            && state.compute_deadline_ms()
+                > previous.compute_deadline_ms().max(state.time_ms + INTERVAL_MS);
         (state != *previous).then_some(state)
     }
 
@@ -258,6 +265,7 @@ fn each_step_of_a_revocation_is_needed() {
         (Defect::SkipsSecondQuery, NOT_BEFORE_SAVED),
         (Defect::CommitsLate, NOT_BEFORE_SAVED),
         (Defect::TrustsRacingPostponement, NOT_BEFORE_SAVED),
+        (Defect::RepeatsAnyTime, VOID_KEY),
         (Defect::KeepsOffset, VOID_KEY),
     ] {
         assert_violation(DeadlineModel { is_locked: false, defect: Some(defect) }, property);

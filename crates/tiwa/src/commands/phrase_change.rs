@@ -63,6 +63,7 @@ pub async fn replace_phrase(session: &mut Session) -> Result<Report> {
     let mut json = json!({
         "record_count": report.record_count,
         "fired_names": report.fired_names,
+        "cancelled_names": report.cancelled_names,
         "conflict_names": report.conflict_names,
         "address": vault.get_address().to_string(),
         "fingerprint": vault.get_fingerprint().to_string(),
@@ -93,6 +94,12 @@ pub fn describe_change(vault: &Vault, report: &SeedChangeReport) -> Vec<String> 
              them until their final deadlines."
                 .to_owned(),
         );
+    }
+    for name in &report.cancelled_names {
+        paragraphs.push(format!(
+            "WARNING: {name:?} NO LONGER has a release, because another device cancelled it before \
+             it moved. Set it again if that was not you."
+        ));
     }
     for name in &report.fired_names {
         paragraphs.push(format!(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use tiwa_client::{
     Plaintext, Precondition, ReadHint, ReadValue, Vault,
     vault::{CheckInOptions, CheckInWords, ReleaseReport, ReleaseState, VaultError},
@@ -108,7 +109,19 @@ fn revoked_key_postpones_nothing_even_with_its_saved_delegations() {
         device.cancel_release("set again").await.unwrap();
         let earlier_ms = read_deadlines(&device).await[0];
 
-        let revocation = device.revoke_check_in_key().await.unwrap();
+        // The thief checks in throughout, so one check-in follows the rewrite at once.
+        let thief = create_client(cluster, 0);
+        let send_check_ins = stream::iter(delegated_keys.iter().cycle()).then(async |key| {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            key.clone()
+        });
+        let send_check_ins = send_check_ins
+            .for_each_concurrent(None, async |key| drop(thief.check_in_at(key, 0, 0).await));
+        let revocation = tokio::select! {
+            result = Box::pin(device.revoke_check_in_key()) => result.unwrap(),
+            () = send_check_ins => unreachable!(),
+        };
+        assert!(read_deadlines(&device).await[0] < earlier_ms + 60_000);
         assert!(revocation.had_key && revocation.check_in.key_error.is_none());
         assert!(list_deadlines(&revocation.check_in)[0] > earlier_ms);
         assert!(device.list_external_changes(&revocation.check_in).unwrap().is_empty());

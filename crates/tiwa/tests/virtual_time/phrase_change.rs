@@ -129,10 +129,13 @@ fn changes_with_the_old_phrase_are_neither_lost_nor_adopted_unseen() {
         let StoredDevice { vault, .. } = StoredDevice::create(cluster, &old_seed);
         save_release(&vault, "fired", Duration::from_secs(15)).await;
         save_release(&vault, "will", DAY).await;
-        save_text(&vault, "notes", "first").await;
+        for name in ["cancelled early", "notes"] {
+            save_release(&vault, name, DAY).await;
+        }
         let thief = cluster.create_stored_device(old_seed).1.with_consent_handler(|_| true);
         read_text(&thief, "will").await;
         set_release(&thief, "will", 300 * DAY).await;
+        thief.cancel_release("cancelled early").await.unwrap();
         assert!(matches!(replace_phrase(vault.clone()).await, Err(VaultError::ConsentRequired(_))));
         vault.mark_releases_seen(&vault.list_releases().await.unwrap());
         set_release(&vault, "will", Duration::from_secs(60)).await;
@@ -142,16 +145,18 @@ fn changes_with_the_old_phrase_are_neither_lost_nor_adopted_unseen() {
         let cancellation = moved.cancel_release("will").await;
         assert!(matches!(cancellation, Err(VaultError::UnfinishedSeedChange)));
         assert!(matches!(moved.remove("will").await, Err(VaultError::UnfinishedSeedChange)));
-        assert_eq!(check_in(&moved).await, ["will"]);
-        assert_eq!(moved.list_reminders().unwrap().len(), 1);
-        save_text(&moved, "notes", "owner's edit").await;
-        read_text(&thief, "notes").await;
-        save_text(&thief, "notes", "other edit").await;
+        assert_eq!(check_in(&moved).await, ["notes", "will"]);
+        assert_eq!(moved.list_reminders().unwrap().len(), 2);
+        thief.cancel_release("notes").await.unwrap();
+        save_text(&moved, "cancelled early", "owner's edit").await;
+        read_text(&thief, "cancelled early").await;
+        save_text(&thief, "cancelled early", "other edit").await;
         check_in(&moved).await;
 
         let report = moved.finish_seed_change(&|_| {}).await.unwrap();
         assert_eq!(report.fired_names, ["fired"]);
-        assert_eq!(read_text(&moved, "notes").await, "owner's edit");
+        assert_eq!(report.cancelled_names, ["cancelled early", "notes"]);
+        assert_eq!(read_text(&moved, "cancelled early").await, "owner's edit");
         assert_eq!(read_text(&moved, &report.conflict_names[0]).await, "other edit");
         assert_eq!(read_text(&moved, "fired").await, "confidential text");
         // Both releases go to the old address, and the moved one fires once, with the new fingerprint.
