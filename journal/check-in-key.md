@@ -42,3 +42,20 @@ Members refuse a lead from a revocable key, since a revocation keeps the deadlin
 - A locked release has no policy to rewrite, so a revoked key can postpone it until its final deadline.
 - A captor's single check-in can now move a locked release to its final deadline. Before, that took one for each interval, or a faulty member.
 - A revocation whose write has an unknown outcome voids the check-ins before it if it surfaces later. Each check-in therefore completes an unfinished one.
+
+## Measured
+
+One run of each command, with a test build on 16 local peers and records of 3 kB. The machine was overloaded, with about 1 s for a round trip, so these are only indications.
+
+| Command | 1 release (s) | 500 releases (s) |
+|---|---|---|
+| `check-in` | 1.5 | 61 |
+| `check-in --until` | 2.3 | 62 |
+| `release key` | 4.8 | 5.3 |
+| `check-in --key` | 0.9 | 16 |
+| `release set`, with a key | 5.3 | 5.9 |
+| `release key --revoke` | 8.0 | 193 |
+| `phrase replace` | 15 | 101 |
+| `passphrase`; `reminders on --no-service` | 1.0; 0.4 | 0.7; 0.3 |
+
+The worst is the revocation: a check-in, and then 4 round trips for each release, 16 at a time whatever their size. Eight concurrent `release set` commands set only 0.6 releases a second, because they conflict on the index.
