@@ -60,6 +60,8 @@ With 15% of the circuits at 1.4 s and the others at 400 ms, the slot is now 425 
 With the gate, the new margin and a quarter of the small operations without early replies, the stalling network scored a top-1 of 0.75% (0.3 to 2.2) in 400 trials, for an observer that is told more than before.
 True positives at 1% false positives stayed at 22%. On equal machines they are 20%, against 14% in the last published table, which had neither leaf ticks nor next steps.
 
+A real trace of 64 peers with a departure was discarded: its machine was saturated, and the control of the handoff analysis failed. Handoffs therefore have no score from real processes of this build.
+
 ## Saves
 
 On 320 real peers at peak, reads then met their requirement and saves did not: 1,641 ms at the median and 3,318 at p99, in 8,856 saves. The 29% that were new records explained both.
@@ -69,7 +71,7 @@ On 320 real peers at peak, reads then met their requirement and saves did not: 1
 | Waits for its token | 780 | The exchange waited for the first slot, and only a vault staged a record meanwhile | It gets an early reply. The issuer follows from the voucher, so a late path shows no shard |
 | Commits, up to 64 KiB | 801, against 682 for an overwrite | The test for an early reply did not match a commit inside an admission. That also showed its guard which commits have a token | It matches |
 
-Queued saves of one record pass no gate, since each delay would add to all later ones. None of these changes was measured on real machines.
+Queued saves of one record pass no gate, since each delay would add to all later ones. None of these changes was measured on real machines. On equal emulated ones, where the two slots are 40 ms apart, [saves did not change](link-costs.md#result).
 
 ## Not built
 
