@@ -199,6 +199,8 @@ fn check_in_fails_for_a_lost_record_in_a_confirmed_shard() {
         let write = async || save_text(&vault, "story", "second").await;
         make_record_unconfirmed(cluster, &vault, write).await;
         abandon_all_shards(cluster).await;
+        // A view can be this old, and sealed members then answer that the record is unconfirmed.
+        sleep_s(5).await;
         assert!(matches!(vault.get("story").await, Err(VaultError::Lost { .. })));
         let error = attempt_check_in(&vault).await.unwrap_err();
         assert!(error.is_retryable() && error.to_string().contains("has lost data"), "{error}");
