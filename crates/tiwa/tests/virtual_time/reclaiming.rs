@@ -198,7 +198,7 @@ fn memory_of_lasting_peers_stays_flat_while_400_others_join_and_depart() {
         raise_quotas(cluster).await;
         let (_, vault) = cluster.create_owner();
         let mut resident_sizes = Vec::new();
-        for round in 0..100 {
+        for round in 0..260 {
             let visitors = [0, 1, 2, 3].map(|group| cluster.add_peer(GroupId(group), None));
             let is_listed = |&index: &usize| cluster.get_status(index).peer_id.is_some();
             cluster.wait_until("the peers join", || visitors.iter().all(is_listed)).await;
@@ -211,7 +211,7 @@ fn memory_of_lasting_peers_stays_flat_while_400_others_join_and_depart() {
             println!("round {round}: {usage:?}");
             resident_sizes.push(usage.resident_bytes);
         }
-        let [early, late] = [50..60, 90..100].map(|it| resident_sizes[it].iter().sum::<u64>());
+        let [early, late] = [190..200, 250..260].map(|it| resident_sizes[it].iter().sum::<u64>());
         assert!(late <= early * 102 / 100, "the memory grew from {early} to {late}");
     });
 }
