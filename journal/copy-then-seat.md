@@ -45,7 +45,7 @@ The last row is a cost. So is a penalty's reach: a committee with 7 hostile memb
 - **One timeout of 16 s from the seal.** Two members that answer only probes delay a handoff by over 14 s, so they failed every join. Seed 16 of `withheld-proposals` showed a second way: the newcomer was blamed for the offers of a refused skip. The timeout now counts from a member's own signature.
 - **A different order of random numbers lost a record,** in `record_survives_2_failures_and_a_departure_after_2_handoffs_with_7_signers`. The fault was older. A dealer sends one contribution for each configuration, and the coordinator merged as soon as the seventh *active* one arrived. If that overtook the same dealer's earlier one, the manifest dropped the fallback that 2 absent members depended on. It now waits 200 ms for such a contribution.
 
-Three of 32 seeds of `returning-liars` count 3 handoffs where the scenario allows 2. Three members return together there, which takes 2 handoffs, since each keeps 7 members for the reads that span it. The scenario now allows one further handoff for each 2 holders that are seated again, and none if no holder is. Seeds 1 to 128 pass.
+Three of 32 seeds of `returning-liars` count 3 handoffs where the scenario allows 2. Three members return together there, which takes 2 handoffs, since each keeps 7 members for the reads that span it. With one further handoff allowed for each 2 holders that are seated again, seeds 1 to 128 pass. That limit is looser, so the scenario keeps its limit of 2, and those seeds still fail.
 
 ## A burst of handoffs
 

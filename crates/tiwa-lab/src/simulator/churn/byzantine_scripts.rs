@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tiwa_crypto::{encoding::encode, vss::SHARE_COUNT};
+use tiwa_crypto::encoding::encode;
 use tiwa_protocol::{
     directory::{Finding, PeerId, PeerInfo, PeerStatus},
     handoff::{Envelope, Message, Selection},
-    placement::{QUORUM, ShardId, compute_target_configuration},
+    placement::{ShardId, compute_target_configuration},
     register::{MAX_RECORDS_PER_SHARD, MemoryStore, RecordStore},
 };
 
@@ -239,11 +239,11 @@ pub(super) fn force_five_seals(cluster: &mut Cluster) {
         hidden.iter().all(|&id| cluster.directory.get_peer(id).is_some_and(PeerInfo::is_reachable))
     });
     cluster.check_expectation(have_rejoined, "the hidden holders rejoin");
-    // Holders that timed out before a verdict applied rejoin earlier. A handoff seats up to 2 of them.
+    // Holders that timed out before a verdict applied rejoin earlier, which changes the seats once.
     let active = cluster.directory.get_configuration(SHARD);
     let seated_count = hidden.iter().filter(|&&id| active.find_member_index(id).is_some()).count();
     cluster.check_expectation(
-        cluster.metrics.handoff_count <= 1 + seated_count.div_ceil(SHARE_COUNT - QUORUM),
+        cluster.metrics.handoff_count <= 1 + usize::from(seated_count > 0),
         "no handoff repeats while they are away",
     );
     cluster.wait_for_handoff();
