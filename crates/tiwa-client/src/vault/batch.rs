@@ -12,6 +12,7 @@ use super::{
     creation::MAX_OVERLAPPED_BYTES,
     index::{CachedRecord, derive_record_index, normalize_name},
     upload_source::UploadSource,
+    write::RecordWriter,
     write::{Change, WriteBase},
 };
 use crate::{Version, stopwatch::Stopwatch};
@@ -59,7 +60,9 @@ impl Vault {
                     Err(error) => on_result(index, Err(error)),
                 }
             }
-            if !Box::pin(self.put_group(&files, options, &mut window, on_result)).await? {
+            if !Box::pin(self.as_writer().put_group(&files, options, &mut window, on_result))
+                .await?
+            {
                 return Ok(());
             }
         }
@@ -79,10 +82,12 @@ impl Vault {
         }
         Ok(())
     }
+}
 
+impl RecordWriter<'_> {
     /// Saves each content under its name. Returns false after a general failure.
     pub(super) async fn put_group(
-        &self,
+        self,
         files: &[(usize, String, Vec<u8>)],
         options: &PutOptions,
         window: &mut CallWindow,
@@ -92,11 +97,12 @@ impl Vault {
         let new_names = self.add_new_names(&names, window).await?;
         let new_files = files.iter().filter(|(_, name, _)| new_names.contains(name.as_str()));
         let intents = Vec::from_iter(new_files.map(|(_, name, content)| {
-            Change::Inline(content).to_intent(derive_record_index(&self.seed, name))
+            Change::Inline(content).to_intent(derive_record_index(&self.vault.seed, name))
         }));
         // Each save would otherwise write the index for its own intent.
-        let index =
-            &self.update_index(|index| intents.iter().for_each(|it| index.add_intent(*it)))?;
+        let index = &self
+            .vault
+            .update_index(|index| intents.iter().for_each(|it| index.add_intent(*it)))?;
         let new_names = &new_names;
         let calls = files.iter().map(|(path_index, name, content)| {
             Box::pin(async move {
@@ -130,35 +136,37 @@ impl Vault {
         window.run_calls(calls, report_result).await;
         if is_continued && !new_names.is_empty() {
             // After a failure, other devices only read these records when they list the names.
-            let _ = Box::pin(self.mark_created_entries(new_names)).await;
+            let _ = Box::pin(self.vault.as_catalog().mark_created_entries(new_names)).await;
         }
         Ok(is_continued)
     }
 
     /// Saves a catalog entry for each of `names` that has no content, and returns those names.
     async fn add_new_names<'a>(
-        &self,
+        self,
         names: &[&'a str],
         window: &mut CallWindow,
     ) -> Result<BTreeSet<&'a str>, VaultError> {
         // The generations must be those of the latest directory.
-        self.client.connect().await?;
-        let mut index = self.state.load_index()?;
+        self.vault.client.connect().await?;
+        let mut index = self.vault.state.load_index()?;
         let mut candidates =
-            Vec::from_iter(names.iter().map(|&it| (it, derive_record_index(&self.seed, it))));
+            Vec::from_iter(names.iter().map(|&it| (it, derive_record_index(&self.vault.seed, it))));
         candidates
             .retain(|(_, key)| index.records.get(key).and_then(CachedRecord::as_content).is_none());
         let mut listed_names = None;
         if candidates.len() >= MIN_UNREAD_COUNT
-            && self.network().list_data_losses().is_empty()
-            && let Ok(refreshed) = Box::pin(self.refresh_changed_pages()).await
+            && self.vault.network().list_data_losses().is_empty()
+            && let Ok(refreshed) = Box::pin(self.vault.as_catalog().refresh_changed_pages()).await
             && !refreshed.has_lost_entries()
         {
             (listed_names, index) = (Some(refreshed.list_catalog_names()), refreshed);
         }
-        let (index, listed_names, reader) = (&index, &listed_names, &self.queue_downloads());
+        let (index, listed_names, reader) = (&index, &listed_names, &self.vault.queue_downloads());
         let get_absence = |record_index| {
-            Version::start_generation(self.get_generation(&self.derive_keys(record_index)))
+            Version::start_generation(
+                self.vault.get_generation(&self.vault.derive_keys(record_index)),
+            )
         };
         // A name that a complete catalog lacks was never saved, or is removed.
         let (unlisted, others): (Vec<_>, Vec<_>) =
@@ -193,13 +201,13 @@ impl Vault {
             NextStep::Continue
         };
         window.run_calls(calls, add_read).await;
-        self.cache_records(&records)?;
+        self.vault.cache_records(&records)?;
         if !entries.is_empty() {
             // An entry whose record cannot be created would stay in the catalog.
             let absent_count =
                 entries.iter().filter(|it| it.base_version.is_some_and(|it| it.sequence() == 0));
-            self.check_token_balance(absent_count.count() as u64)?;
-            Box::pin(self.add_catalog_entries(&entries)).await?;
+            self.vault.check_token_balance(absent_count.count() as u64)?;
+            Box::pin(self.vault.as_catalog().add_catalog_entries(&entries)).await?;
         }
         Ok(new_names)
     }

@@ -61,51 +61,60 @@ fn accept_lost_page(_record_index: u64, error: VaultError) -> Result<(), VaultEr
     if matches!(error, VaultError::Lost { .. }) { Ok(()) } else { Err(error) }
 }
 
-impl Vault {
+/// Reads, changes and repairs the list of a vault's names.
+#[derive(Clone, Copy)]
+pub struct Catalog<'a> {
+    pub vault: &'a Vault,
+}
+
+impl Catalog<'_> {
     /// Like [`Self::refresh_catalog`], but reads a closed page only if a change of it is announced.
-    pub(super) async fn refresh_changed_pages(&self) -> Result<Index, VaultError> {
+    pub(super) async fn refresh_changed_pages(self) -> Result<Index, VaultError> {
         self.verify_cached_catalog().await?;
-        let cache = self.state.load_index()?;
-        let single_entry_end = self.state.load_cache(SINGLE_ENTRY_END_FILE_NAME).unwrap_or(0);
+        let cache = self.vault.state.load_index()?;
+        let single_entry_end = self.vault.state.load_cache(SINGLE_ENTRY_END_FILE_NAME).unwrap_or(0);
         let mut index = self.refresh_entries(cache.list_open_pages(single_entry_end)).await?;
         let outdated_indexes = index.list_outdated_pages();
         if !outdated_indexes.is_empty() {
-            index = self.refresh_surviving_records(outdated_indexes, accept_lost_page).await?;
+            index =
+                self.vault.refresh_surviving_records(outdated_indexes, accept_lost_page).await?;
         }
         let is_single =
             |it: &(u64, &CachedRecord)| it.1.as_page().is_none() && !it.1.is_catalog_end();
         let last_single = index.iter_catalog().filter(is_single).last().map_or(0, |it| it.0);
         // After a disk error, the next call reads the single entries again.
         let _ = self
+            .vault
             .state
             .update_or_replace_cache(SINGLE_ENTRY_END_FILE_NAME, |end| *end = last_single);
         Ok(index)
     }
 
     /// Returns an index that has an entry for every record that existed before the call.
-    pub(super) async fn refresh_catalog(&self) -> Result<Index, VaultError> {
+    pub(super) async fn refresh_catalog(self) -> Result<Index, VaultError> {
         self.verify_cached_catalog().await?;
-        let record_indexes = self.state.load_index()?.iter_catalog().map(|entry| entry.0).collect();
+        let record_indexes =
+            self.vault.state.load_index()?.iter_catalog().map(|entry| entry.0).collect();
         self.refresh_entries(record_indexes).await
     }
 
     /// Reads the entries at `record_indexes`, and those after the cached ones.
     pub(super) async fn refresh_entries(
-        &self,
+        self,
         record_indexes: Vec<u64>,
     ) -> Result<Index, VaultError> {
         tokio::try_join!(
-            self.refresh_surviving_records(record_indexes, accept_lost_page),
+            self.vault.refresh_surviving_records(record_indexes, accept_lost_page),
             self.scan_new_entries()
         )?;
-        self.state.load_index()
+        self.vault.state.load_index()
     }
 
     /// Reads from the end of the cached catalog to the first index that was never written, or to a
     /// long run of indexes that may be lost. The batch size starts at 1, so an up-to-date device
     /// reads one record, and grows faster after a sealed page, which has a successor.
-    pub(super) async fn scan_new_entries(&self) -> Result<Index, VaultError> {
-        let mut index = self.state.load_index()?;
+    pub(super) async fn scan_new_entries(self) -> Result<Index, VaultError> {
+        let mut index = self.vault.state.load_index()?;
         let mut next_index = index.find_catalog_end();
         let (mut batch_size, mut lost_indexes) = (1, Vec::new());
         loop {
@@ -134,7 +143,7 @@ impl Vault {
                 }
             }
             // A caller that continues after an error uses the entries before it.
-            index = self.cache_records(&records)?;
+            index = self.vault.cache_records(&records)?;
             if let Some(result) = end {
                 return result.map(|()| index);
             }
@@ -147,13 +156,13 @@ impl Vault {
 
     /// Fails with [`VaultError::Lost`] only if no version of the entry survives.
     pub(super) async fn read_catalog_entry(
-        &self,
+        self,
         index: &Index,
         record_index: u64,
     ) -> Result<Option<(u64, CachedRecord)>, VaultError> {
-        match self.read_latest_version(index, record_index).await {
+        match self.vault.read_latest_version(index, record_index).await {
             Err(VaultError::Lost { has_surviving_version: true }) => {
-                self.read_surviving_version(record_index).await
+                self.vault.read_surviving_version(record_index).await
             }
             result => result,
         }

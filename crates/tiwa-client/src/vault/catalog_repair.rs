@@ -10,6 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{
     RecordInfo, Vault, VaultError,
+    catalog::Catalog,
     catalog::encode_catalog_entry,
     index::{CachedRecord, CachedValue, Index, derive_record_index},
     remote::MAX_CONCURRENT_READS,
@@ -32,12 +33,13 @@ impl Vault {
     pub async fn list_surviving(&self) -> Result<Vec<(RecordInfo, bool)>, VaultError> {
         let index = &self.state.load_index()?;
         let mut names = index.list_names();
-        for entry in self.scan_surviving_entries(index).await? {
+        for entry in self.as_catalog().scan_surviving_entries(index).await? {
             names.extend(entry.record.iter().flat_map(CachedRecord::list_entry_names));
         }
         let vault = self.queue_downloads();
-        let reads = stream::iter(names)
-            .map(|name| vault.read_survivor(index, derive_record_index(&self.seed, &name)));
+        let reads = stream::iter(names).map(|name| {
+            vault.as_catalog().read_survivor(index, derive_record_index(&self.seed, &name))
+        });
         let survivors: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
         let describe =
             |survivor: Survivor| Some((survivor.record?.to_info()?, survivor.is_unconfirmed));
@@ -49,7 +51,7 @@ impl Vault {
     /// a name, that record stays readable but unlisted until a device that knows it repairs too.
     pub async fn repair_catalog(&self) -> Result<usize, VaultError> {
         let index = self.state.load_index()?;
-        let entries = self.scan_surviving_entries(&index).await?;
+        let entries = self.as_catalog().scan_surviving_entries(&index).await?;
         let is_lost = |entry: &&Survivor| entry.is_unconfirmed && entry.record.is_none();
         let lost_count = entries.iter().filter(is_lost).count();
         let mut listed_names = BTreeSet::new();
@@ -63,47 +65,51 @@ impl Vault {
             };
             listed_names.extend(entry.record.iter().flat_map(CachedRecord::list_entry_names));
             if entry.is_unconfirmed || is_new_marker {
-                self.overwrite_entry(&index, entry, value).await?;
+                self.as_catalog().overwrite_entry(&index, entry, value).await?;
             }
         }
-        self.restore_catalog_entries(&index, &index.list_names() - &listed_names).await?;
+        self.as_catalog()
+            .restore_catalog_entries(&index, &index.list_names() - &listed_names)
+            .await?;
         Ok(lost_count)
     }
 
     /// Accepts, for all devices, that the entries which a repair lost may have listed releases.
     /// Returns whether there was such a loss. A later loss is reported again.
     pub async fn acknowledge_lost_entries(&self) -> Result<bool, VaultError> {
-        let index = self.refresh_catalog().await?;
-        if !index.has_lost_entries() && !self.is_catalog_end_lost(&index).await? {
+        let index = self.as_catalog().refresh_catalog().await?;
+        if !index.has_lost_entries() && !self.as_catalog().is_catalog_end_lost(&index).await? {
             return Ok(false);
         }
         for (record_index, entry) in index.iter_catalog() {
             if *entry == CachedRecord::LOST_ENTRY {
                 let entry = Survivor { record_index, record: None, is_unconfirmed: true };
-                self.overwrite_entry(&index, &entry, &CachedValue::Deleted).await?;
+                self.as_catalog().overwrite_entry(&index, &entry, &CachedValue::Deleted).await?;
             }
         }
-        self.write_end_marker(&index, true).await?;
+        self.as_catalog().write_end_marker(&index, true).await?;
         // Another device may have claimed the marker's index first.
-        let is_acknowledged = !self.refresh_catalog().await?.has_lost_entries();
+        let is_acknowledged = !self.as_catalog().refresh_catalog().await?.has_lost_entries();
         is_acknowledged.then_some(true).ok_or(VaultError::Contention)
     }
+}
 
+impl Catalog<'_> {
     /// Records that the last entries may be lost, if the release index cannot make up for them. It
     /// precedes a claim, which would overwrite that evidence.
-    pub(super) async fn mark_lost_catalog_end(&self) -> Result<Index, VaultError> {
+    pub(super) async fn mark_lost_catalog_end(self) -> Result<Index, VaultError> {
         let index = self.scan_new_entries().await?;
         if self.is_catalog_end_lost(&index).await? {
-            let releases = self.read_release_index().await?.index;
+            let releases = self.vault.read_release_index().await?.index;
             if !releases.is_complete && releases.generation != 0 {
                 self.write_end_marker(&index, false).await?;
             }
         }
-        self.state.load_index()
+        self.vault.state.load_index()
     }
 
     async fn write_end_marker(
-        &self,
+        self,
         index: &Index,
         is_acknowledged: bool,
     ) -> Result<(), VaultError> {
@@ -115,14 +121,14 @@ impl Vault {
 
     /// Whether an entry after the last one may have been lost, while its record survived. A rollback
     /// that loses an entry also loses the record, which is created later.
-    pub(super) async fn is_catalog_end_lost(&self, index: &Index) -> Result<bool, VaultError> {
+    pub(super) async fn is_catalog_end_lost(self, index: &Index) -> Result<bool, VaultError> {
         let end_index = index.find_catalog_end();
         // The surviving version of the last page may lack entries, unless a marker has settled that.
         let page_index =
             end_index.checked_sub(1).filter(|_| !index.records.contains_key(&end_index));
         for record_index in page_index.into_iter().chain([end_index]) {
-            if self.is_in_abandoned_shard(record_index) {
-                match self.read_latest_version(index, record_index).await {
+            if self.vault.is_in_abandoned_shard(record_index) {
+                match self.vault.read_latest_version(index, record_index).await {
                     Err(VaultError::Lost { .. }) => return Ok(true),
                     result => drop(result?),
                 }
@@ -132,9 +138,9 @@ impl Vault {
     }
 
     /// Returns the names in the readable entries after the end of the cached catalog.
-    pub(super) async fn scan_readable_names(&self, index: &Index) -> BTreeSet<String> {
+    pub(super) async fn scan_readable_names(self, index: &Index) -> BTreeSet<String> {
         let reads = stream::iter(index.find_catalog_end()..)
-            .map(|record_index| self.read_latest_version(index, record_index));
+            .map(|record_index| self.vault.read_latest_version(index, record_index));
         let mut reads = pin!(reads.buffered(MAX_CONCURRENT_READS));
         let (mut names, mut failure_count) = (BTreeSet::new(), 0);
         while failure_count < MAX_CONCURRENT_READS {
@@ -151,7 +157,7 @@ impl Vault {
     }
 
     /// Reads every index from 0, up to and including the one that ends the catalog.
-    async fn scan_surviving_entries(&self, index: &Index) -> Result<Vec<Survivor>, VaultError> {
+    async fn scan_surviving_entries(self, index: &Index) -> Result<Vec<Survivor>, VaultError> {
         let reads = stream::iter(0..).map(|record_index| self.read_survivor(index, record_index));
         let mut reads = pin!(reads.buffered(MAX_CONCURRENT_READS));
         let (mut entries, mut confirmed, mut lost_run) = (Vec::new(), Vec::new(), 0);
@@ -168,49 +174,49 @@ impl Vault {
                 break;
             }
         }
-        self.cache_records(&confirmed)?;
+        self.vault.cache_records(&confirmed)?;
         Ok(entries)
     }
 
-    async fn read_survivor(
-        &self,
-        index: &Index,
-        record_index: u64,
-    ) -> Result<Survivor, VaultError> {
-        let (record, is_unconfirmed) = match self.read_latest_version(index, record_index).await {
-            Ok(latest) => (latest.map(|(_, record)| record), false),
-            // Another device's repair of an entry that it did not know looks like a rollback.
-            Err(
-                VaultError::Unconfirmed
-                | VaultError::UnconfirmedCatalog
-                | VaultError::Rollback
-                | VaultError::Lost { .. },
-            ) => {
-                let surviving = self.read_surviving_record(record_index).await?;
-                let cached = index
-                    .records
-                    .get(&record_index)
-                    .filter(|&it| *it != CachedRecord::LOST_ENTRY)
-                    .cloned();
-                let known = surviving.map(|(record, _)| record).into_iter().chain(cached);
-                (known.max_by_key(|record| record.version), true)
-            }
-            Err(error) => return Err(error),
-        };
+    async fn read_survivor(self, index: &Index, record_index: u64) -> Result<Survivor, VaultError> {
+        let (record, is_unconfirmed) =
+            match self.vault.read_latest_version(index, record_index).await {
+                Ok(latest) => (latest.map(|(_, record)| record), false),
+                // Another device's repair of an entry that it did not know looks like a rollback.
+                Err(
+                    VaultError::Unconfirmed
+                    | VaultError::UnconfirmedCatalog
+                    | VaultError::Rollback
+                    | VaultError::Lost { .. },
+                ) => {
+                    let surviving = self.vault.read_surviving_record(record_index).await?;
+                    let cached = index
+                        .records
+                        .get(&record_index)
+                        .filter(|&it| *it != CachedRecord::LOST_ENTRY)
+                        .cloned();
+                    let known = surviving.map(|(record, _)| record).into_iter().chain(cached);
+                    (known.max_by_key(|record| record.version), true)
+                }
+                Err(error) => return Err(error),
+            };
         Ok(Survivor { record_index, record, is_unconfirmed })
     }
 
     /// Stops if another device has written the entry meanwhile, which confirms it too.
     async fn overwrite_entry(
-        &self,
+        self,
         index: &Index,
         entry: &Survivor,
         value: &CachedValue,
     ) -> Result<(), VaultError> {
         let base_version = entry.record.as_ref().map(|record| record.version);
         retry_on_conflict(base_version, |base_version| async move {
-            let write =
-                self.write_record(entry.record_index, encode_catalog_entry(value), base_version);
+            let write = self.vault.write_record(
+                entry.record_index,
+                encode_catalog_entry(value),
+                base_version,
+            );
             let Err(error) = write.await else { return Ok(Break(())) };
             // Members that have no version refuse an old base, so the next attempt is a creation.
             let base_version =

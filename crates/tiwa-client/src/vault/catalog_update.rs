@@ -11,7 +11,8 @@ use futures_util::future::{OptionFuture, join, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Vault, VaultError,
+    VaultError,
+    catalog::Catalog,
     catalog::encode_catalog_entry,
     catalog_page::{CatalogEntry, CatalogPage},
     commit_gate::CommitGate,
@@ -42,11 +43,11 @@ struct PageUpdate<'a> {
     gate: &'a CommitGate,
 }
 
-impl Vault {
+impl Catalog<'_> {
     /// Saves an entry for the creation of `name` over `base_version`, unless this device has. It
     /// commits nothing until `gate` is open.
     pub(super) async fn add_catalog_entry(
-        &self,
+        self,
         name: &str,
         base_version: Option<Version>,
         gate: &CommitGate,
@@ -57,7 +58,7 @@ impl Vault {
 
     /// Like [`Self::add_catalog_entry`], for many names in few writes.
     pub(super) async fn add_catalog_entries(
-        &self,
+        self,
         entries: &[CatalogEntry],
     ) -> Result<(), VaultError> {
         let gate = &CommitGate::new_open();
@@ -67,12 +68,12 @@ impl Vault {
     /// Saves [`CatalogEntry::has_content`] for those of `names` whose records this device has created.
     /// A full page may otherwise never be written again.
     pub(super) async fn mark_created_entries(
-        &self,
+        self,
         names: &BTreeSet<&str>,
     ) -> Result<(), VaultError> {
         let (_lock_file, gate) =
             (self.lock_catalog(REMOVAL_LOCK_TIMEOUT).await, &CommitGate::new_open());
-        let index = &self.state.load_index()?;
+        let index = &self.vault.state.load_index()?;
         let entries = index
             .iter_entries()
             .filter(|(_, it)| !it.has_content && names.contains(it.name.as_str()));
@@ -89,7 +90,7 @@ impl Vault {
     /// Saves an entry for the deletion of `version`. If the removal is then interrupted, no device
     /// takes the earlier entries of `name` as proof of the content.
     pub(super) async fn add_removal_entry(
-        &self,
+        self,
         name: &str,
         version: Version,
     ) -> Result<(), VaultError> {
@@ -107,7 +108,7 @@ impl Vault {
     /// creation stays: its `base_version` is at least that version, or starts a later configuration's
     /// generation.
     pub(super) async fn erase_catalog_entries(
-        &self,
+        self,
         name: &str,
         deletion: &CachedRecord,
     ) -> Result<(), VaultError> {
@@ -126,7 +127,7 @@ impl Vault {
 
     /// Runs `update` on a cache that has no page which the network has lost.
     async fn update_verified_catalog<Update>(
-        &self,
+        self,
         update: impl Fn() -> Update,
     ) -> Result<(), VaultError>
     where
@@ -145,14 +146,14 @@ impl Vault {
 
     /// Saves those of `entries` that are in no page which this device has saved.
     pub(super) async fn save_catalog_entries(
-        &self,
+        self,
         entries: &[CatalogEntry],
         gate: &CommitGate,
     ) -> Result<(), VaultError> {
         let _lock_file = self.lock_catalog(CREATION_LOCK_TIMEOUT).await?;
         let mut entries = entries.to_vec();
         loop {
-            let index = self.state.load_index()?;
+            let index = self.vault.state.load_index()?;
             for (_, record) in index.iter_catalog().filter(|(_, record)| record.proof.is_some()) {
                 let saved = record.get_entries();
                 entries.retain(|entry| !saved.iter().any(|other| other.is_same_write(entry)));
@@ -177,7 +178,7 @@ impl Vault {
     /// Erases from one page at a time, in ascending order, and announces each before the next. The
     /// entry of the removal therefore stays until no device can keep an earlier one.
     async fn erase_selected_entries(
-        &self,
+        self,
         is_selected: &(impl Fn(&CatalogEntry) -> bool + Sync),
     ) -> Result<(), VaultError> {
         let _lock_file = self.lock_catalog(REMOVAL_LOCK_TIMEOUT).await;
@@ -189,7 +190,7 @@ impl Vault {
                 .filter(|it| it + 1 != index.find_catalog_end())
         };
         retry_on_conflict(None, |lost_version| async move {
-            let mut index = self.state.load_index()?;
+            let mut index = self.vault.state.load_index()?;
             if !index.has_matching_entry(is_selected) {
                 return Ok(Break(()));
             }
@@ -202,7 +203,7 @@ impl Vault {
                 if attempt.is_continue() {
                     return Ok(attempt);
                 }
-                index = self.state.load_index()?;
+                index = self.vault.state.load_index()?;
             }
             let is_last = find_earlier_page(&index).is_none();
             let edit =
@@ -214,7 +215,7 @@ impl Vault {
     }
 
     /// Saves `update` in the last page or in a new one, with the announcements that are due.
-    async fn update_last_page(&self, update: PageUpdate<'_>) -> Result<(), VaultError> {
+    async fn update_last_page(self, update: PageUpdate<'_>) -> Result<(), VaultError> {
         let attempts =
             retry_on_conflict(None, |lost_version| self.attempt_update(update, lost_version));
         // The next creation repeats a seal that fails.
@@ -225,7 +226,7 @@ impl Vault {
     }
 
     async fn attempt_update(
-        &self,
+        self,
         update: PageUpdate<'_>,
         lost_version: LostVersion,
     ) -> PageAttempt {
@@ -241,7 +242,7 @@ impl Vault {
             page.announce_sealed_pages(index);
             page
         };
-        let mut index = self.state.load_index()?;
+        let mut index = self.vault.state.load_index()?;
         // Other devices take a single entry for closed unless it is the last record, and the claim of
         // an index that another device has taken wastes a token.
         let needs_scan =
@@ -249,7 +250,7 @@ impl Vault {
                 && index.find_last_page().is_none_or(|(record_index, record)| {
                     record.as_page().is_none()
                         || !is_writable(record)
-                        || self.is_in_abandoned_shard(record_index)
+                        || self.vault.is_in_abandoned_shard(record_index)
                 });
         if needs_scan {
             index = Box::pin(self.mark_lost_catalog_end()).await?;
@@ -285,25 +286,25 @@ impl Vault {
         if let Some(end_marker) = index.records.get(&record_index).filter(|_| attempt.is_break()) {
             // If this fails and the next index is unconfirmed, the next listing says so.
             let marker = encode_catalog_entry(&end_marker.value);
-            let _ = self.write_record(record_index + 1, marker, None).await;
+            let _ = self.vault.write_record(record_index + 1, marker, None).await;
         }
         Ok(attempt)
     }
 
     /// Whether the next page is the first, which a read beside its write can confirm instead of a scan.
-    fn is_first_page(&self, index: &Index) -> bool {
-        index.iter_catalog().next().is_none() && self.network().list_data_losses().is_empty()
+    fn is_first_page(self, index: &Index) -> bool {
+        index.iter_catalog().next().is_none() && self.vault.network().list_data_losses().is_empty()
     }
 
     /// Whether a claim may risk a token to save a round trip.
-    fn has_spare_tokens(&self) -> bool {
-        let balance = self.client.get_token_balance();
+    fn has_spare_tokens(self) -> bool {
+        let balance = self.vault.client.get_token_balance();
         balance.is_ok_and(|it| !it.is_required || it.available_count > MIN_SPARE_TOKENS)
     }
 
     /// Seals the latest open page before the last one, so that the next update can close it.
-    async fn seal_earlier_page(&self, gate: &CommitGate) -> Result<(), VaultError> {
-        let index = self.state.load_index()?;
+    async fn seal_earlier_page(self, gate: &CommitGate) -> Result<(), VaultError> {
+        let index = self.vault.state.load_index()?;
         let (announced, end) = (index.list_announced_versions(), index.find_catalog_end());
         let needs_seal = |&(record_index, record): &(u64, &CachedRecord)| {
             record_index + 1 < end
@@ -319,14 +320,14 @@ impl Vault {
 
     /// Writes `page` over the version in `index`. If that is outdated, it caches the latest one.
     async fn write_page(
-        &self,
+        self,
         index: &Index,
         record_index: u64,
         mut page: CatalogPage,
         lost_version: LostVersion,
         outer_gate: &CommitGate,
     ) -> PageAttempt {
-        page.mark_cached_content(index, &self.seed);
+        page.mark_cached_content(index, &self.vault.seed);
         let (cached, gate) = (index.records.get(&record_index), CommitGate::default());
         let (cached_version, is_last) = (cached.map(|record| record.version), !page.is_sealed);
         let needs_read = match cached {
@@ -344,13 +345,13 @@ impl Vault {
             if needs_read {
                 let latest = self.read_catalog_entry(index, record_index).await?;
                 newer = latest.filter(|(_, record)| Some(record.version) > cached_version);
-                self.cache_records(newer.as_slice())?;
+                self.vault.cache_records(newer.as_slice())?;
             }
             outer_gate.wait_until_open().await;
             Ok(newer.is_none())
         };
         let lost_version = lost_version.filter(|&(lost_index, _)| lost_index == record_index);
-        let write = self.write_with_barrier(
+        let write = self.vault.write_with_barrier(
             record_index,
             encode_catalog_entry(&CachedValue::CatalogPage(page))
                 .map(|plaintext| (plaintext, None)),
@@ -365,29 +366,32 @@ impl Vault {
             Some(Err(error)) if error.may_be_contention() => error,
             Some(Err(error)) => return Err(error),
         };
-        match self.read_latest_version(index, record_index).await {
+        match self.vault.read_latest_version(index, record_index).await {
             Err(VaultError::Lost { has_surviving_version }) => {
                 if has_surviving_version {
-                    self.cache_records(
-                        self.read_surviving_version(record_index).await?.as_slice(),
+                    self.vault.cache_records(
+                        self.vault.read_surviving_version(record_index).await?.as_slice(),
                     )?;
                 }
                 Ok(Continue(Some(record_index).zip(error.get_conflicting_version())))
             }
-            latest => self.cache_records(latest?.as_slice()).map(|_| Continue(None)),
+            latest => self.vault.cache_records(latest?.as_slice()).map(|_| Continue(None)),
         }
     }
 
     /// Whether the network may have lost the cached `record`, or no longer confirm it. Only a handoff
     /// seats restored members or leaves a record unconfirmed.
-    fn needs_page_read(&self, record_index: u64, record: &CachedRecord) -> bool {
-        let current = self.network().get_configuration(&self.derive_keys(record_index).record_id());
+    fn needs_page_read(self, record_index: u64, record: &CachedRecord) -> bool {
+        let current = self
+            .vault
+            .network()
+            .get_configuration(&self.vault.derive_keys(record_index).record_id());
         !record.is_catalog_end()
             && record.proof.as_ref().is_none_or(|proof| proof.configuration != current)
     }
 
-    async fn lock_catalog(&self, lock_timeout: Duration) -> Result<File, VaultError> {
-        let lock_file = self.state.open_lock_file(LOCK_FILE_NAME)?;
+    async fn lock_catalog(self, lock_timeout: Duration) -> Result<File, VaultError> {
+        let lock_file = self.vault.state.open_lock_file(LOCK_FILE_NAME)?;
         let wait_for_lock = async {
             while matches!(lock_file.try_lock(), Err(TryLockError::WouldBlock)) {
                 sleep(LOCK_POLL_INTERVAL).await;

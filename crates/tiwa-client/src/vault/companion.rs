@@ -9,9 +9,10 @@ use std::ops::ControlFlow::{Break, Continue};
 use tiwa_crypto::{aead::AeadKey, keys::RecordId};
 
 use super::{
-    Vault, VaultError,
+    VaultError,
     retry::retry_on_conflict,
     root::{ChunkSecret, Root},
+    transfer::ChunkStore,
     tree::node::TreeRoot,
 };
 use crate::{ClientError, OperationError, Plaintext, Secret, Version};
@@ -47,11 +48,11 @@ impl CompanionKey {
     }
 }
 
-impl Vault {
+impl ChunkStore<'_> {
     /// Fails once the release of `record_index` has fired.
-    pub(super) async fn read_companion(&self, record_index: u64) -> Result<Companion, VaultError> {
-        let keys = self.derive_keys(record_index).to_companion();
-        let (content, version) = self.read_surviving_content(&keys).await?;
+    pub(super) async fn read_companion(self, record_index: u64) -> Result<Companion, VaultError> {
+        let keys = self.vault.derive_keys(record_index).to_companion();
+        let (content, version) = self.vault.read_surviving_content(&keys).await?;
         let bytes = content.and_then(|content| content.try_into().ok());
         Ok(Companion { key: bytes.map(|it| CompanionKey(Secret::from_bytes(it))), version })
     }
@@ -59,7 +60,7 @@ impl Vault {
     /// Encrypts the owner secret of `root`, which is about to be saved with a release. If no companion
     /// can be created, as without a token, `root` loses its write access in that save.
     pub(super) async fn seal_root(
-        &self,
+        self,
         record_index: u64,
         root: &mut Root,
     ) -> Result<(), VaultError> {
@@ -86,24 +87,24 @@ impl Vault {
 
     /// Deletes the key in `companion`. The latest root of `record_index` must not need it.
     pub(super) async fn delete_companion(
-        &self,
+        self,
         record_index: u64,
         companion: &Companion,
     ) -> Result<(), VaultError> {
         if companion.key.is_some() {
-            let keys = self.derive_keys(record_index).to_companion();
-            Box::pin(self.save_version(&keys, None, companion.version)).await?;
+            let keys = self.vault.derive_keys(record_index).to_companion();
+            Box::pin(self.vault.save_version(&keys, None, companion.version)).await?;
         }
         Ok(())
     }
 
     /// Returns the existing key, if there is one.
-    async fn create_companion(&self, record_index: u64) -> Result<CompanionKey, VaultError> {
-        let keys = &self.derive_keys(record_index).to_companion();
+    async fn create_companion(self, record_index: u64) -> Result<CompanionKey, VaultError> {
+        let keys = &self.vault.derive_keys(record_index).to_companion();
         retry_on_conflict(None, |base_version| async move {
             let key = Secret::generate(&mut rand::rng());
             let plaintext = Plaintext { name: String::new(), content: key.expose_bytes().to_vec() };
-            match self.save_version(keys, Some((plaintext, None)), base_version).await {
+            match self.vault.save_version(keys, Some((plaintext, None)), base_version).await {
                 Ok(_) => Ok(Break(CompanionKey(key))),
                 Err(error) if error.may_be_contention() => {
                     let Companion { key, version } = self.read_companion(record_index).await?;

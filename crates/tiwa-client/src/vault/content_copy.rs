@@ -66,13 +66,13 @@ impl Vault {
         let Some(Root::Tree(root)) = Root::from_content(content)? else { return Ok(()) };
         let (TreeRead::Complete(Manifest { packs, .. })
         | TreeRead::Damaged(Manifest { packs, .. }, _)) =
-            self.read_tree(&root, None, None, PackRetries::Never).await?;
+            self.as_chunk_store().read_tree(&root, None, None, PackRetries::Never).await?;
         let owner_secret = derive_owner_secret(owner_seed);
         // The nodes go last, because a repeat needs them.
         for is_node_pack in [false, true] {
             let packs = packs.iter().filter(|pack| (pack.copies.len() > 1) == is_node_pack);
             let chunks = packs.flat_map(|pack| pack.iter_secrets(&owner_secret)).collect();
-            self.delete_chunks(chunks, on_progress, |_| Ok(())).await?;
+            self.as_chunk_store().delete_chunks(chunks, on_progress, |_| Ok(())).await?;
         }
         Ok(())
     }

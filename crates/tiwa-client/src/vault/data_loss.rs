@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     RecordInfo, Vault, VaultError,
+    catalog::Catalog,
     catalog_page::CatalogEntry,
     commit_gate::CommitGate,
     index::{CachedRecord, Index, NAMED_RECORD_BIT, derive_record_index},
@@ -98,94 +99,13 @@ impl Vault {
         // Pages that follow the cached ones can hold the removal's entry too.
         for record_index in record_indexes.into_iter().chain(index.find_catalog_end()..) {
             let is_cached = record_index < index.find_catalog_end();
-            match self.read_page_unchecked(record_index).await? {
+            match self.as_catalog().read_page_unchecked(record_index).await? {
                 Some(page) if !page.is_catalog_end() => index.merge_record(record_index, &page),
                 _ if is_cached => {}
                 _ => break,
             }
         }
         Ok(find_unchanged_pages(&index, cached).is_empty())
-    }
-
-    /// Reads the catalog again if the network may have lost cached entries. A claim after a lost
-    /// entry would be invisible to other devices.
-    pub(super) async fn verify_cached_catalog(&self) -> Result<(), VaultError> {
-        self.client.connect().await?;
-        self.reload_catalog_after_loss(false).await
-    }
-
-    pub(super) async fn reload_catalog_after_loss(
-        &self,
-        is_entry_lost: bool,
-    ) -> Result<(), VaultError> {
-        let network = self.network();
-        let events = NetworkEvents {
-            outage_ms: network.directory().iter_outages().last().map(|outage| outage.end_ms),
-            data_loss_ms: network.list_data_losses().last().map(|loss| loss.time_ms()),
-        };
-        let verified: CatalogVerification =
-            self.state.load_cache(VERIFICATION_FILE_NAME).unwrap_or_default();
-        if events == verified.events && !is_entry_lost && verified.pending_names.is_empty() {
-            return Ok(());
-        }
-        if is_entry_lost
-            || events.data_loss_ms != verified.events.data_loss_ms
-            || !verified.pending_names.is_empty()
-            || self.is_last_entry_lost().await?
-        {
-            let names = self.state.load_index()?.list_names();
-            let add_names = |it: &mut CatalogVerification| it.pending_names.extend(names.clone());
-            let names = self.state.update_cache(VERIFICATION_FILE_NAME, add_names)?.pending_names;
-            self.update_index(|index| index.records.retain(|&key, _| key >= NAMED_RECORD_BIT))?;
-            match self.list_names_again(&names).await {
-                // The cached catalog is complete, so the call can continue. The next one tries again.
-                Err(VaultError::Client(crate::ClientError::Token(_))) => return Ok(()),
-                result => result?,
-            }
-        }
-        let verification = CatalogVerification { events, pending_names: BTreeSet::new() };
-        self.state.update_cache(VERIFICATION_FILE_NAME, |it| verification.clone_into(it)).map(drop)
-    }
-
-    pub(super) async fn is_last_entry_lost(&self) -> Result<bool, VaultError> {
-        let index = self.state.load_index()?;
-        let Some((record_index, _)) = index.iter_catalog().last() else { return Ok(false) };
-        match self.read_latest_version(&index, record_index).await {
-            Err(VaultError::Lost { has_surviving_version }) => Ok(!has_surviving_version),
-            Err(VaultError::Rollback) => Ok(true),
-            result => result.map(|_| false),
-        }
-    }
-
-    /// Adds an entry for each of `names` whose entry is lost, so that every device reports the name.
-    async fn list_names_again(&self, names: &BTreeSet<String>) -> Result<(), VaultError> {
-        let index = self.scan_new_entries().await?;
-        self.restore_catalog_entries(&index, names - &index.list_catalog_names()).await
-    }
-
-    /// Adds an entry for each of `names`, unless a quorum confirms that it is removed.
-    pub(super) async fn restore_catalog_entries(
-        &self,
-        index: &Index,
-        names: BTreeSet<String>,
-    ) -> Result<(), VaultError> {
-        let vault = &self.queue_downloads();
-        let reads = stream::iter(names).map(|name: String| async move {
-            let record_index = derive_record_index(&self.seed, &name);
-            let is_removed = match vault.read_latest_version(index, record_index).await {
-                Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => {
-                    false
-                }
-                latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
-            };
-            Ok::<_, VaultError>((!is_removed).then(|| CatalogEntry::new(&name, None)))
-        });
-        let entries: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
-        let entries = Vec::from_iter(entries.into_iter().flatten());
-        if entries.is_empty() {
-            return Ok(());
-        }
-        self.save_catalog_entries(&entries, &CommitGate::new_open()).await
     }
 
     /// Refreshes `record_indexes`, and lists all cached records and the catalog's lost ones.
@@ -219,6 +139,94 @@ impl Vault {
             }
         }
         Ok(records.into_values().collect())
+    }
+}
+
+impl Catalog<'_> {
+    /// Reads the catalog again if the network may have lost cached entries. A claim after a lost
+    /// entry would be invisible to other devices.
+    pub(super) async fn verify_cached_catalog(self) -> Result<(), VaultError> {
+        self.vault.client.connect().await?;
+        self.reload_catalog_after_loss(false).await
+    }
+
+    pub(super) async fn reload_catalog_after_loss(
+        self,
+        is_entry_lost: bool,
+    ) -> Result<(), VaultError> {
+        let network = self.vault.network();
+        let events = NetworkEvents {
+            outage_ms: network.directory().iter_outages().last().map(|outage| outage.end_ms),
+            data_loss_ms: network.list_data_losses().last().map(|loss| loss.time_ms()),
+        };
+        let verified: CatalogVerification =
+            self.vault.state.load_cache(VERIFICATION_FILE_NAME).unwrap_or_default();
+        if events == verified.events && !is_entry_lost && verified.pending_names.is_empty() {
+            return Ok(());
+        }
+        if is_entry_lost
+            || events.data_loss_ms != verified.events.data_loss_ms
+            || !verified.pending_names.is_empty()
+            || self.is_last_entry_lost().await?
+        {
+            let names = self.vault.state.load_index()?.list_names();
+            let add_names = |it: &mut CatalogVerification| it.pending_names.extend(names.clone());
+            let names =
+                self.vault.state.update_cache(VERIFICATION_FILE_NAME, add_names)?.pending_names;
+            self.vault
+                .update_index(|index| index.records.retain(|&key, _| key >= NAMED_RECORD_BIT))?;
+            match self.list_names_again(&names).await {
+                // The cached catalog is complete, so the call can continue. The next one tries again.
+                Err(VaultError::Client(crate::ClientError::Token(_))) => return Ok(()),
+                result => result?,
+            }
+        }
+        let verification = CatalogVerification { events, pending_names: BTreeSet::new() };
+        self.vault
+            .state
+            .update_cache(VERIFICATION_FILE_NAME, |it| verification.clone_into(it))
+            .map(drop)
+    }
+
+    pub(super) async fn is_last_entry_lost(self) -> Result<bool, VaultError> {
+        let index = self.vault.state.load_index()?;
+        let Some((record_index, _)) = index.iter_catalog().last() else { return Ok(false) };
+        match self.vault.read_latest_version(&index, record_index).await {
+            Err(VaultError::Lost { has_surviving_version }) => Ok(!has_surviving_version),
+            Err(VaultError::Rollback) => Ok(true),
+            result => result.map(|_| false),
+        }
+    }
+
+    /// Adds an entry for each of `names` whose entry is lost, so that every device reports the name.
+    async fn list_names_again(self, names: &BTreeSet<String>) -> Result<(), VaultError> {
+        let index = self.scan_new_entries().await?;
+        self.restore_catalog_entries(&index, names - &index.list_catalog_names()).await
+    }
+
+    /// Adds an entry for each of `names`, unless a quorum confirms that it is removed.
+    pub(super) async fn restore_catalog_entries(
+        self,
+        index: &Index,
+        names: BTreeSet<String>,
+    ) -> Result<(), VaultError> {
+        let vault = &self.vault.queue_downloads();
+        let reads = stream::iter(names).map(|name: String| async move {
+            let record_index = derive_record_index(&self.vault.seed, &name);
+            let is_removed = match vault.read_latest_version(index, record_index).await {
+                Err(error) if error.is_data_loss() || matches!(error, VaultError::Unconfirmed) => {
+                    false
+                }
+                latest => latest?.is_none_or(|(_, record)| record.as_content().is_none()),
+            };
+            Ok::<_, VaultError>((!is_removed).then(|| CatalogEntry::new(&name, None)))
+        });
+        let entries: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        let entries = Vec::from_iter(entries.into_iter().flatten());
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.save_catalog_entries(&entries, &CommitGate::new_open()).await
     }
 }
 

@@ -234,7 +234,8 @@ impl Vault {
         if let Some(manifest) = content.manifest.get() {
             return Ok(manifest.clone());
         }
-        let manifest = self.read_manifest(root, None, self.get_record_index(content)).await?;
+        let manifest =
+            self.as_chunk_store().read_manifest(root, None, self.get_record_index(content)).await?;
         Ok(content.manifest.get_or_init(|| manifest.into()).clone())
     }
 

@@ -103,8 +103,10 @@ impl Vault {
         let (Body::Chunked(root), true) = (&content.body, content.is_directory) else {
             return Err(absence);
         };
-        let mut manifest =
-            self.read_manifest(root, Some(path), self.get_record_index(&content)).await?;
+        let mut manifest = self
+            .as_chunk_store()
+            .read_manifest(root, Some(path), self.get_record_index(&content))
+            .await?;
         manifest.entries.retain(|entry| compare_with_subtree(&entry.path, path).is_eq());
         if manifest.entries.is_empty() {
             return Err(absence);

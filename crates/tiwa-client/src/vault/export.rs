@@ -153,7 +153,7 @@ impl Vault {
         let content = self.open_release(envelope).await?;
         let parent = create_output_directory(output_directory)?;
         let subdirectory = parent.join(envelope.get_id());
-        let partial_path = self.get_partial_path(&subdirectory);
+        let partial_path = self.as_chunk_store().get_partial_path(&subdirectory);
         let reserve_space = |counter| self.reserve_space(&content, &parent, &partial_path, counter);
         let file_name = content.get_file_name();
         let move_content = |source: &Path, renames: Vec<Rename>| {

@@ -78,8 +78,11 @@ impl Vault {
             .transpose()?;
         reserve_entries(listing.as_ref().map_or(0, |listing| listing.entries.len()))?;
         let pack_indexes = manifest.list_file_packs();
-        let mut file = self.open_partial_file(manifest.clone(), pack_indexes, &partial_key).await?;
-        if let Some(error) = self.fill_partial_file(&mut file, on_progress).await?
+        let mut file = self
+            .as_chunk_store()
+            .open_partial_file(manifest.clone(), pack_indexes, &partial_key)
+            .await?;
+        if let Some(error) = self.as_chunk_store().fill_partial_file(&mut file, on_progress).await?
             && (!content.is_directory || self.is_superseded(content).await)
         {
             return Err(error);

@@ -17,6 +17,7 @@ use super::{
     pack_reader::PackRetries,
     root::{CHUNK_BYTES, ChunkSecret, Root},
     state::StateDirectory,
+    transfer::ChunkStore,
     transfer::{ChunkJob, Transfer},
 };
 use crate::{Plaintext, ReadHint, Version};
@@ -165,30 +166,40 @@ impl Vault {
                 reader.read_record(record_index, cached.as_ref(), hint).await?.unzip();
             self.cache_records(record.clone().map(|record| (record_index, record)).as_slice())?;
             let latest = self
+                .as_chunk_store()
                 .read_root(record_index, record.as_ref(), true, content.into(), PackRetries::Never)
                 .await?;
             file.ledger.forget_chunks(latest.chunks.keys());
-            let (moved, _) = self.read_moved_chunks(record_index).await?;
+            let (moved, _) = self.as_chunk_store().read_moved_chunks(record_index).await?;
             let moved_ids =
                 Vec::from_iter(file.ledger.chunks.keys().copied().filter(|it| moved.has_chunk(it)));
             file.ledger.forget_chunks(&moved_ids);
             // After a failure, such as a lack of tokens, the upload expires again 14 days later.
             if is_expired
                 && file.ledger.has_unpublished_upload()
-                && Box::pin(self.rewrite_record(record_index, latest.version)).await.is_ok()
+                && Box::pin(self.as_chunk_store().rewrite_record(record_index, latest.version))
+                    .await
+                    .is_ok()
             {
                 file.ledger.abandon_upload();
             }
             file.store_ledger()?;
-            Box::pin(self.delete_ledger_chunks(record_index, &mut file, latest, on_progress))
-                .await?;
+            Box::pin(self.as_chunk_store().delete_ledger_chunks(
+                record_index,
+                &mut file,
+                latest,
+                on_progress,
+            ))
+            .await?;
         }
         Ok(())
     }
+}
 
+impl ChunkStore<'_> {
     /// Deletes the unused chunks in `file`, and then the record's companion unless `latest` needs that.
     async fn delete_ledger_chunks(
-        &self,
+        self,
         record_index: u64,
         file: &mut LedgerFile<'_>,
         latest: LatestVersion,
@@ -226,11 +237,11 @@ impl Vault {
     /// Drops this device's write access to the chunks of `root`, which is about to get a release, or
     /// whose release has fired.
     pub(super) async fn forget_released_chunks(
-        &self,
+        self,
         record_index: u64,
         root: &Root,
     ) -> Result<(), VaultError> {
-        let ledger = self.state.load_ledger(record_index)?;
+        let ledger = self.vault.state.load_ledger(record_index)?;
         if ledger.chunks.is_empty() {
             return Ok(());
         }
@@ -246,7 +257,7 @@ impl Vault {
             }
         };
         if chunks.keys().any(|record_id| ledger.get_state(record_id).is_some()) {
-            let mut file = self.state.lock_ledger(record_index)?;
+            let mut file = self.vault.state.lock_ledger(record_index)?;
             file.ledger.forget_chunks(chunks.keys());
             file.store_ledger()?;
         }
@@ -256,12 +267,16 @@ impl Vault {
     /// Replaces `version` with the same content and release, or with a deletion if it has no content.
     /// That ends an upload which a copy of this device has resumed.
     async fn rewrite_record(
-        &self,
+        self,
         record_index: u64,
         version: Option<Version>,
     ) -> Result<(), VaultError> {
-        let (record, bytes) =
-            self.isolate_downloads().read_record(record_index, None, ReadHint::None).await?.unzip();
+        let (record, bytes) = self
+            .vault
+            .isolate_downloads()
+            .read_record(record_index, None, ReadHint::None)
+            .await?
+            .unzip();
         let record = record.as_ref();
         if record.map(|record| record.version) != version {
             return Err(VaultError::Contention);
@@ -269,25 +284,27 @@ impl Vault {
             return Ok(());
         }
         // A version that this device has saved counts as consent to its release.
-        if let Some(cached) = self.state.load_index()?.records.get(&record_index)
-            && let Some(hazard) = self.find_unseen_release(record_index, cached)?
+        if let Some(cached) = self.vault.state.load_index()?.records.get(&record_index)
+            && let Some(hazard) = self.vault.find_unseen_release(record_index, cached)?
         {
             return Err(VaultError::ConsentRequired(vec![hazard]));
         }
         let release = record.and_then(CachedRecord::as_release);
         let draft =
-            release.map(|release| self.redraft_release(record_index, release)).transpose()?;
+            release.map(|release| self.vault.redraft_release(record_index, release)).transpose()?;
         let name = record.and_then(CachedRecord::get_name).map(str::to_owned);
         let content = name.zip(bytes).map(|(name, content)| (Plaintext { name, content }, draft));
         match content {
-            Some(_) => self.write_version(record_index, content, version, false).await.map(drop),
-            None => self.write_permanent_marker(record_index, version).await.map(drop),
+            Some(_) => {
+                self.vault.write_version(record_index, content, version, false).await.map(drop)
+            }
+            None => self.vault.write_permanent_marker(record_index, version).await.map(drop),
         }
     }
 
     /// Deletes `unused` until the first failure, and calls `on_deleted` after each.
     pub(super) async fn delete_chunks(
-        &self,
+        self,
         mut unused: Vec<(RecordId, ChunkSecret)>,
         on_progress: ProgressCallback<'_>,
         mut on_deleted: impl FnMut(RecordId) -> Result<(), VaultError>,
@@ -295,9 +312,9 @@ impl Vault {
         // An unavailable chunk must not stop every call at the same point.
         unused.shuffle(&mut rand::rng());
         let total_bytes = unused.len() as u64 * CHUNK_BYTES as u64;
-        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress)
+        let mut transfer = Transfer::new(self.vault, Some(total_bytes), on_progress)
             .without_retries()
-            .share_connection_if_small(self, unused.len() as u64 * DELETION_BYTES);
+            .share_connection_if_small(self.vault, unused.len() as u64 * DELETION_BYTES);
         loop {
             while transfer.has_capacity()
                 && let Some((record_id, secret)) = unused.pop()

@@ -3,6 +3,9 @@
 //! A name determines its record's keys, so each name is one linearizable register. The catalog
 //! lists the names for a device that does not know them, and the release index lists the releases.
 //! The local index is only a cache.
+//!
+//! [`Vault`] has the public calls. Their steps belong to three handles that borrow it: `Catalog` for the
+//! list of names, `RecordWriter` for the one path that changes a named record, and `ChunkStore`.
 
 mod batch;
 mod call_window;
@@ -363,7 +366,7 @@ impl Vault {
     /// [`RecordInfo::loss`]. It downloads the records that are new or changed,
     /// and fails rather than return a partial list.
     pub async fn list(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        let names = self.refresh_catalog().await?.list_names();
+        let names = self.as_catalog().refresh_catalog().await?.list_names();
         let record_indexes = names.iter().map(|name| derive_record_index(&self.seed, name));
         self.list_and_recover(record_indexes.collect()).await
     }
@@ -398,6 +401,18 @@ impl Vault {
         self.client.close().await;
         self.state.restore_phrase_marker();
         self.state.save_network(&self.network()).and(self.update_reminders())
+    }
+
+    fn as_catalog(&self) -> catalog::Catalog<'_> {
+        catalog::Catalog { vault: self }
+    }
+
+    fn as_writer(&self) -> write::RecordWriter<'_> {
+        write::RecordWriter { vault: self }
+    }
+
+    fn as_chunk_store(&self) -> transfer::ChunkStore<'_> {
+        transfer::ChunkStore { vault: self }
     }
 
     fn lock_faults(&self) -> MutexGuard<'_, BTreeSet<MemberFault>> {

@@ -15,7 +15,7 @@ use tiwa_crypto::{
     keys::RecordId,
 };
 
-use super::{Vault, VaultError, retry::retry_on_conflict};
+use super::{VaultError, retry::retry_on_conflict, transfer::ChunkStore};
 use crate::{Plaintext, RecordKeys, Version};
 
 /// The first 8 bytes of the chunks' IDs, by the record index of the name that got them.
@@ -36,21 +36,21 @@ impl MovedChunks {
     }
 }
 
-impl Vault {
+impl ChunkStore<'_> {
     /// Returns the version too. If the network has lost the latest, it returns the surviving one.
     pub(super) async fn read_moved_chunks(
-        &self,
+        self,
         record_index: u64,
     ) -> Result<(MovedChunks, Option<Version>), VaultError> {
         let keys = self.derive_moved_chunks_keys(record_index);
-        let (content, version) = self.read_surviving_content(&keys).await?;
+        let (content, version) = self.vault.read_surviving_content(&keys).await?;
         let moved = content.map(|it| decode(&it).map_err(|_| VaultError::UnexpectedRecord));
         Ok((moved.transpose()?.unwrap_or_default(), version))
     }
 
     /// Saves that `target_index` is about to hold `chunk_ids` of the record `record_index`.
     pub(super) async fn add_moved_chunks(
-        &self,
+        self,
         record_index: u64,
         target_index: u64,
         chunk_ids: &BTreeSet<RecordId>,
@@ -60,7 +60,7 @@ impl Vault {
             let (mut moved, version) = self.read_moved_chunks(record_index).await?;
             moved.0.entry(target_index).or_default().extend(chunk_ids.iter().map(shorten_id));
             let plaintext = Plaintext { name: String::new(), content: encode(&moved) };
-            match Box::pin(self.save_version(keys, Some((plaintext, None)), version)).await {
+            match Box::pin(self.vault.save_version(keys, Some((plaintext, None)), version)).await {
                 Err(error) if error.may_be_contention() => Ok(Continue(())),
                 result => result.map(|_| Break(())),
             }
@@ -68,8 +68,8 @@ impl Vault {
         .await
     }
 
-    fn derive_moved_chunks_keys(&self, record_index: u64) -> RecordKeys {
-        let seed = self.seed.derive_secret("tiwa/2/moved-chunks", &());
-        RecordKeys::derive(&seed, &self.network().directory().network_id(), record_index)
+    fn derive_moved_chunks_keys(self, record_index: u64) -> RecordKeys {
+        let seed = self.vault.seed.derive_secret("tiwa/2/moved-chunks", &());
+        RecordKeys::derive(&seed, &self.vault.network().directory().network_id(), record_index)
     }
 }

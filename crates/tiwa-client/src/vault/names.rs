@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     RecordInfo, Vault, VaultError,
+    catalog::Catalog,
     catalog_page::CatalogEntry,
     index::{Index, derive_record_index},
 };
@@ -26,7 +27,7 @@ impl Vault {
     /// Whether the catalog lists content that this device has not read, or an entry's creation has
     /// since been completed. It takes two reads, and one for each creation that is incomplete.
     pub async fn has_new_names(&self) -> Result<bool, VaultError> {
-        let index = self.refresh_changed_pages().await?;
+        let index = self.as_catalog().refresh_changed_pages().await?;
         let has_content = |index: &Index, record_index: &u64| {
             index.records.get(record_index).is_some_and(|record| record.as_content().is_some())
         };
@@ -44,52 +45,15 @@ impl Vault {
     /// records whose creation or removal they show as incomplete. Unlike [`Self::list`], it may
     /// include a name whose removal another device has started and not completed.
     pub async fn list_names(&self) -> Result<Vec<String>, VaultError> {
-        let index = self.refresh_changed_pages().await?;
-        let names =
-            list_uncertain_names(&self.list_interrupted_creations(index).await?, &self.seed);
+        let index = self.as_catalog().refresh_changed_pages().await?;
+        let names = list_uncertain_names(
+            &self.as_catalog().list_interrupted_creations(index).await?,
+            &self.seed,
+        );
         let reads_all = self.is_recovery_pending()? && names.len() <= MAX_NEW_READ_COUNT;
-        let (records, unread) = self.read_uncertain_names(names, reads_all).await?;
+        let (records, unread) = self.as_catalog().read_uncertain_names(names, reads_all).await?;
         let names = records.into_iter().map(|record| record.name);
         Ok(Vec::from_iter(BTreeSet::from_iter(names.chain(unread.into_iter().map(|it| it.name)))))
-    }
-
-    /// Lists the cached records after it has read `names`. Without `reads_all`, it returns those whose
-    /// content the catalog proves instead of reading them.
-    async fn read_uncertain_names(
-        &self,
-        names: Vec<UncertainName>,
-        reads_all: bool,
-    ) -> Result<(Vec<RecordInfo>, Vec<UncertainName>), VaultError> {
-        let (unread, read): (Vec<_>, Vec<_>) =
-            names.into_iter().partition(|name| name.content_entry.is_some() && !reads_all);
-        if self.is_recovery_pending()? {
-            let bases = unread.iter().filter_map(|name| {
-                Some((name.record_index, name.content_entry.as_ref()?.base_version?))
-            });
-            self.store_recovered_creations(&bases.collect())?;
-        }
-        Ok((self.list_and_recover(list_record_indexes(&read)).await?, unread))
-    }
-
-    /// Adds the entry of each record that an interrupted write of this device has created without one.
-    /// `index` has the latest pages.
-    async fn list_interrupted_creations(&self, index: Index) -> Result<Index, VaultError> {
-        let writes = index.intents.iter().filter(|intent| intent.content_digest.is_some());
-        let mut record_indexes = BTreeSet::from_iter(writes.map(|intent| intent.record_index));
-        if !record_indexes.is_empty() {
-            for name in index.list_catalog_names() {
-                record_indexes.remove(&derive_record_index(&self.seed, &name));
-            }
-        }
-        if record_indexes.is_empty() {
-            return Ok(index);
-        }
-        let record_indexes = Vec::from_iter(record_indexes);
-        let index = self.refresh_surviving_records(record_indexes.clone(), |_, _| Ok(())).await?;
-        for record_index in record_indexes {
-            self.restore_missing_entry(index.records.get(&record_index), &index).await?;
-        }
-        self.state.load_index()
     }
 
     /// Like [`Self::recover_records`], with the cost of [`Self::list_names`] if there are more than
@@ -103,9 +67,10 @@ impl Vault {
     /// show their other changes; [`Self::refresh_record`] does. If over 64 are new, it leaves them to
     /// [`Self::list_unread_names`].
     pub async fn list_cached_and_new(&self) -> Result<Vec<RecordInfo>, VaultError> {
-        let names = list_uncertain_names(&self.refresh_changed_pages().await?, &self.seed);
+        let names =
+            list_uncertain_names(&self.as_catalog().refresh_changed_pages().await?, &self.seed);
         let reads_all = names.len() <= MAX_NEW_READ_COUNT;
-        Ok(self.read_uncertain_names(names, reads_all).await?.0)
+        Ok(self.as_catalog().read_uncertain_names(names, reads_all).await?.0)
     }
 
     /// Lists the names in the cached catalog whose content this device has not read, in order, without
@@ -118,6 +83,48 @@ impl Vault {
         };
         let names = list_uncertain_names(&index, &self.seed).into_iter();
         Ok(names.filter(is_unread).map(|name| name.name).collect())
+    }
+}
+
+impl Catalog<'_> {
+    /// Lists the cached records after it has read `names`. Without `reads_all`, it returns those whose
+    /// content the catalog proves instead of reading them.
+    async fn read_uncertain_names(
+        self,
+        names: Vec<UncertainName>,
+        reads_all: bool,
+    ) -> Result<(Vec<RecordInfo>, Vec<UncertainName>), VaultError> {
+        let (unread, read): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|name| name.content_entry.is_some() && !reads_all);
+        if self.vault.is_recovery_pending()? {
+            let bases = unread.iter().filter_map(|name| {
+                Some((name.record_index, name.content_entry.as_ref()?.base_version?))
+            });
+            self.vault.store_recovered_creations(&bases.collect())?;
+        }
+        Ok((self.vault.list_and_recover(list_record_indexes(&read)).await?, unread))
+    }
+
+    /// Adds the entry of each record that an interrupted write of this device has created without one.
+    /// `index` has the latest pages.
+    async fn list_interrupted_creations(self, index: Index) -> Result<Index, VaultError> {
+        let writes = index.intents.iter().filter(|intent| intent.content_digest.is_some());
+        let mut record_indexes = BTreeSet::from_iter(writes.map(|intent| intent.record_index));
+        if !record_indexes.is_empty() {
+            for name in index.list_catalog_names() {
+                record_indexes.remove(&derive_record_index(&self.vault.seed, &name));
+            }
+        }
+        if record_indexes.is_empty() {
+            return Ok(index);
+        }
+        let record_indexes = Vec::from_iter(record_indexes);
+        let index =
+            self.vault.refresh_surviving_records(record_indexes.clone(), |_, _| Ok(())).await?;
+        for record_index in record_indexes {
+            self.restore_missing_entry(index.records.get(&record_index), &index).await?;
+        }
+        self.vault.state.load_index()
     }
 }
 

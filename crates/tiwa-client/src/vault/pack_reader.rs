@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::{
     ProgressCallback, Vault, VaultError,
     root::{ChunkReference, Root},
+    transfer::ChunkStore,
     transfer::{ChunkJob, Transfer},
     tree::manifest::{Blob, Manifest, Pack},
 };
@@ -107,11 +108,11 @@ impl<'a> BlobStream<'a> {
     }
 }
 
-impl Vault {
+impl ChunkStore<'_> {
     /// Returns the entries of `root`, or at least those of its `subtree`. `record_index` is that of the
     /// owner's record, whose nodes the device caches.
     pub(super) async fn read_manifest(
-        &self,
+        self,
         root: &Root,
         subtree: Option<&str>,
         record_index: Option<u64>,
@@ -127,7 +128,7 @@ impl Vault {
 
     /// Returns the keys that read each chunk of `root`, the owner's record `record_index`.
     pub(super) async fn list_chunk_keys(
-        &self,
+        self,
         root: &Root,
         record_index: u64,
     ) -> Result<Vec<RecordKeys>, VaultError> {
@@ -143,7 +144,7 @@ impl Vault {
     /// lost or stay unavailable in every copy, it passes the others and returns the error of one.
     /// `stored_count` packs of the same download are complete already.
     pub(super) async fn download_packs(
-        &self,
+        self,
         packs: &[Pack],
         mut missing_indexes: BTreeSet<usize>,
         mut stored_count: usize,
@@ -161,8 +162,8 @@ impl Vault {
             }
             let total_bytes =
                 jobs.iter().map(|&(index, _)| u64::from(packs[index].byte_count)).sum();
-            let mut transfer = Transfer::new(self, Some(total_bytes), on_progress)
-                .share_connection_if_small(self, total_bytes);
+            let mut transfer = Transfer::new(self.vault, Some(total_bytes), on_progress)
+                .share_connection_if_small(self.vault, total_bytes);
             if retries == PackRetries::Never {
                 transfer = transfer.without_retries();
             }

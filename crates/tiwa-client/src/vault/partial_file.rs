@@ -20,10 +20,11 @@ use tiwa_crypto::{
 };
 
 use super::{
-    Progress, ProgressCallback, TransferState, Vault, VaultError,
+    Progress, ProgressCallback, TransferState, VaultError,
     ledger_file::{is_transfer_expired, lock_linked_file},
     pack_reader::PackRetries,
     source::run_blocking,
+    transfer::ChunkStore,
     tree::manifest::{Blob, Manifest},
 };
 use crate::Secret;
@@ -133,20 +134,21 @@ impl PartialFile {
     }
 }
 
-impl Vault {
+impl ChunkStore<'_> {
     /// Returns the path of the partial file for the absolute path `destination`.
-    pub(super) fn get_partial_path(&self, destination: &Path) -> PathBuf {
-        self.state.path.join(self.derive_partial_file_name(destination))
+    pub(super) fn get_partial_path(self, destination: &Path) -> PathBuf {
+        self.vault.state.path.join(self.derive_partial_file_name(destination))
     }
 
     /// Opens or creates the partial file for `destination`, which gets the packs with `pack_indexes`.
     pub(super) async fn open_partial_file(
-        &self,
+        self,
         manifest: Arc<Manifest>,
         pack_indexes: BTreeSet<usize>,
         destination: &Path,
     ) -> Result<PartialFile, VaultError> {
-        let lock_file = self.state.open_lock_file(&self.derive_partial_file_name(destination))?;
+        let lock_file =
+            self.vault.state.open_lock_file(&self.derive_partial_file_name(destination))?;
         if !lock_linked_file(&lock_file)? {
             return Err(VaultError::TransferInProgress);
         }
@@ -155,7 +157,7 @@ impl Vault {
         // The lock file's descriptor only appends.
         let file = File::options().read(true).write(true).open(&path);
         let file = file.map_err(VaultError::for_path(&path))?;
-        let (seed, files) = (self.seed.clone(), [file, lock_file]);
+        let (seed, files) = (self.vault.seed.clone(), [file, lock_file]);
         Ok(run_blocking(move || PartialFile::scan_slots(path, files, seed, manifest, pack_indexes))
             .await)
     }
@@ -163,7 +165,7 @@ impl Vault {
     /// Adds its missing packs to `file`. If some are lost or stay unavailable, it adds the others and
     /// returns the error of one.
     pub(super) async fn fill_partial_file(
-        &self,
+        self,
         file: &mut PartialFile,
         on_progress: ProgressCallback<'_>,
     ) -> Result<Option<VaultError>, VaultError> {
@@ -204,15 +206,15 @@ impl Vault {
         .await
     }
 
-    fn derive_partial_file_name(&self, destination: &Path) -> String {
+    fn derive_partial_file_name(self, destination: &Path) -> String {
         let path_bytes = destination.as_os_str().as_encoded_bytes();
-        let secret = self.seed.derive_secret("tiwa/1/partial-file", path_bytes);
+        let secret = self.vault.seed.derive_secret("tiwa/1/partial-file", path_bytes);
         format!("download-{:016x}", Digest(*secret.expose_bytes()).to_u64())
     }
 
     /// A failure only leaves a file for the next download to remove.
-    fn remove_expired_partial_files(&self) {
-        for entry in fs::read_dir(&self.state.path).into_iter().flatten().flatten() {
+    fn remove_expired_partial_files(self) {
+        for entry in fs::read_dir(&self.vault.state.path).into_iter().flatten().flatten() {
             if entry.file_name().to_str().is_some_and(is_partial_file)
                 && is_transfer_expired(&entry)
                 && let Ok(file) = File::open(entry.path())

@@ -50,9 +50,9 @@ impl Vault {
     pub async fn set_release(&self, mut plan: ReleasePlan) -> Result<RecordInfo, VaultError> {
         let record_index = derive_record_index(&self.seed, &plan.plaintext.name);
         let index = self.state.load_index()?;
-        self.restore_missing_entry(index.records.get(&record_index), &index).await?;
+        self.as_catalog().restore_missing_entry(index.records.get(&record_index), &index).await?;
         if let Some(root) = &mut plan.root {
-            self.seal_root(record_index, root).await?;
+            self.as_chunk_store().seal_root(record_index, root).await?;
         }
         if !plan.age.is_within(MAX_PLAN_AGE) {
             self.check_deadline(&self.derive_keys(record_index), plan.deadline_ms).await?;
@@ -72,7 +72,7 @@ impl Vault {
         }
         if let Some(root) = &plan.root {
             plan.plaintext.content = root.to_content(true);
-            self.forget_released_chunks(record_index, root).await?;
+            self.as_chunk_store().forget_released_chunks(record_index, root).await?;
         }
         let terms = ReleaseTerms::new(&plan.draft.policy, plan.note());
         let content = Some((plan.plaintext, Some(plan.draft)));

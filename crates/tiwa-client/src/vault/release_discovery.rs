@@ -128,7 +128,8 @@ impl Vault {
         let scan = discovery.scan.get_or_insert_default();
         // An index of generation 0 has lost no entry, so it lists the release of a lost last name.
         if discovery.scan_generation != Some(0) {
-            scan.has_lost_entries |= self.is_catalog_end_lost(&self.state.load_index()?).await?;
+            scan.has_lost_entries |=
+                self.as_catalog().is_catalog_end_lost(&self.state.load_index()?).await?;
         }
         Ok(())
     }

@@ -138,8 +138,9 @@ impl Vault {
         self.authorize_release(record_index, &record, hazard)?;
         // A lost chunk must not keep the owner from changing a release that is already set.
         if let (Some(root), None) = (&root, current) {
-            let chunks = self.list_chunk_keys(root, record_index).await?;
-            let missing_ids = self.find_missing_chunks(chunks, on_progress).await?;
+            let chunks = self.as_chunk_store().list_chunk_keys(root, record_index).await?;
+            let missing_ids =
+                self.as_chunk_store().find_missing_chunks(chunks, on_progress).await?;
             if !missing_ids.is_empty() {
                 return Err(VaultError::LostChunks(missing_ids.len()));
             }

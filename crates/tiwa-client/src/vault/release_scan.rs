@@ -40,7 +40,7 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let mut errors = Vec::new();
         if !scan.is_catalog_read {
-            errors.extend(self.refresh_catalog().await.err());
+            errors.extend(self.as_catalog().refresh_catalog().await.err());
             scan.is_catalog_read = errors.is_empty();
         }
         let cache = &self.state.load_index()?;
@@ -48,7 +48,7 @@ impl Vault {
         let mut names = cache.list_names();
         if !scan.is_catalog_read {
             // One unavailable entry must not hide the releases of the entries after it.
-            names.extend(self.scan_readable_names(cache).await);
+            names.extend(self.as_catalog().scan_readable_names(cache).await);
         }
         let mut names = Vec::from_iter(&names - &scan.read_names);
         names.shuffle(&mut rand::rng());

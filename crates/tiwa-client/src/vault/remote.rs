@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use super::{
     StoredProof, Vault, VaultError,
     call_window::{CallWindow, NextStep},
+    catalog::Catalog,
     catalog::decode_catalog_entry,
     index::{
         CachedRecord, CachedRelease, CachedValue, ContentSummary, Firing, Index, Intent,
@@ -93,22 +94,6 @@ impl Vault {
     ) -> Result<Option<(CachedRecord, Vec<u8>)>, VaultError> {
         let result = self.client.read_unconfirmed(&self.derive_keys(record_index)).await;
         self.summarize_read(record_index, None, self.collect_faults(result, |read| &read.faults)?)
-    }
-
-    /// Reads a catalog record without comparing it with the cache. One that may be lost is absent.
-    pub(super) async fn read_page_unchecked(
-        &self,
-        record_index: u64,
-    ) -> Result<Option<CachedRecord>, VaultError> {
-        let result =
-            Box::pin(self.client.read(&self.derive_keys(record_index), ReadHint::None)).await;
-        match self.collect_faults(result, |read| &read.faults) {
-            Err(ClientError::Operation {
-                error: OperationError::Unconfirmed(_, Uncertainty::Permanent),
-                ..
-            }) => Ok(None),
-            read => Ok(self.summarize_read(record_index, None, read?)?.map(|(record, _)| record)),
-        }
     }
 
     /// Reads the content and the version of a record that the index does not cache. If the network has
@@ -380,5 +365,26 @@ impl Vault {
         };
         self.lock_faults().extend(faults);
         result
+    }
+}
+
+impl Catalog<'_> {
+    /// Reads a catalog record without comparing it with the cache. One that may be lost is absent.
+    pub(super) async fn read_page_unchecked(
+        self,
+        record_index: u64,
+    ) -> Result<Option<CachedRecord>, VaultError> {
+        let result =
+            Box::pin(self.vault.client.read(&self.vault.derive_keys(record_index), ReadHint::None))
+                .await;
+        match self.vault.collect_faults(result, |read| &read.faults) {
+            Err(ClientError::Operation {
+                error: OperationError::Unconfirmed(_, Uncertainty::Permanent),
+                ..
+            }) => Ok(None),
+            read => {
+                Ok(self.vault.summarize_read(record_index, None, read?)?.map(|(record, _)| record))
+            }
+        }
     }
 }

@@ -14,6 +14,7 @@ use super::{
     release::UnfiredContent,
     root::Root,
     tree::node::TreeRoot,
+    write::RecordWriter,
     write::WriteBase,
 };
 use crate::{Plaintext, ReadHint, Version, stopwatch::Stopwatch};
@@ -25,7 +26,7 @@ impl Vault {
     /// After an interruption both names may exist, each with the release. The same call then completes it.
     pub async fn rename(&self, name: &str, new_name: &str) -> Result<RecordInfo, VaultError> {
         let (name, new_name) = (&normalize_name(name)?, &normalize_name(new_name)?);
-        let intent = self.build_rename_intent(name, new_name);
+        let intent = self.as_writer().build_rename_intent(name, new_name);
         let target_index = intent.record_index;
         let is_repeat = self.state.load_index()?.intents.contains(&intent);
         let (source, is_locked) = tokio::join!(
@@ -40,7 +41,8 @@ impl Vault {
             Err(VaultError::NotFound) if is_repeat => None,
             source => Some(source?),
         };
-        let base = Box::pin(self.read_write_base(new_name, PutMode::Create, true)).await?;
+        let base =
+            Box::pin(self.as_writer().read_write_base(new_name, PutMode::Create, true)).await?;
         let existing = base.index.records.get(&target_index).filter(|it| it.as_content().is_some());
         let get_digest = |record: &CachedRecord| record.as_content().map(|summary| summary.digest);
         let info = match (source, existing) {
@@ -50,12 +52,15 @@ impl Vault {
                 return Err(VaultError::AlreadyExists);
             }
             (Some(source), _) => {
-                Box::pin(self.move_content(source, new_name, base, intent)).await?
+                Box::pin(self.as_writer().move_content(source, new_name, base, intent)).await?
             }
             (None, existing) => {
                 let info = existing.and_then(CachedRecord::to_info).ok_or(VaultError::NotFound)?;
                 // No content has this version, so the call only erases the old name.
-                match Box::pin(self.remove_version(name, Some(Version::start_generation(0)))).await
+                match Box::pin(
+                    self.as_writer().remove_version(name, Some(Version::start_generation(0))),
+                )
+                .await
                 {
                     Ok(()) | Err(VaultError::NotFound) => info,
                     Err(error) => return Err(error),
@@ -71,18 +76,20 @@ impl Vault {
         let (Ok(name), Ok(new_name)) = (normalize_name(name), normalize_name(new_name)) else {
             return false;
         };
-        let intent = self.build_rename_intent(&name, &new_name);
+        let intent = self.as_writer().build_rename_intent(&name, &new_name);
         self.state.load_index().is_ok_and(|index| index.intents.contains(&intent))
     }
+}
 
-    fn build_rename_intent(&self, name: &str, new_name: &str) -> Intent {
+impl RecordWriter<'_> {
+    fn build_rename_intent(self, name: &str, new_name: &str) -> Intent {
         let content_digest = Some(hash_value("tiwa/2/rename", name));
-        Intent { record_index: derive_record_index(&self.seed, new_name), content_digest }
+        Intent { record_index: derive_record_index(&self.vault.seed, new_name), content_digest }
     }
 
     /// `base` has no content, or that of `source` from an earlier call with `intent`.
     async fn move_content(
-        &self,
+        self,
         UnfiredContent { record_index, record, plaintext, hazard }: UnfiredContent,
         new_name: &str,
         base: WriteBase,
@@ -94,12 +101,14 @@ impl Vault {
         }
         let (target_index, summary) =
             (intent.record_index, record.as_content().ok_or(VaultError::NotFound)?);
-        self.require_consent(
+        self.vault.require_consent(
             record_index,
-            Vec::from_iter(self.find_unseen_release(record_index, &record)?),
+            Vec::from_iter(self.vault.find_unseen_release(record_index, &record)?),
         )?;
         let content = Some(plaintext.content.clone()).into();
         let latest = self
+            .vault
+            .as_chunk_store()
             .read_root(record_index, Some(&record), true, content, PackRetries::UntilTimeout)
             .await?;
         let root = match &latest.tree {
@@ -109,13 +118,16 @@ impl Vault {
         let shared_root = root.as_ref().map(Root::to_read_only);
         let chunk_ids: BTreeSet<RecordId> = latest.chunks.keys().copied().collect();
         if !chunk_ids.is_empty() {
-            self.add_moved_chunks(record_index, target_index, &chunk_ids).await?;
-            let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await?;
+            self.vault
+                .as_chunk_store()
+                .add_moved_chunks(record_index, target_index, &chunk_ids)
+                .await?;
+            let read = self.vault.read_checked(record_index, None, ReadHint::HeaderOnly).await?;
             if read.version != Some(record.version) {
                 return Err(VaultError::Contention);
             }
         }
-        self.update_index(|index| index.add_intent(intent))?;
+        self.vault.update_index(|index| index.add_intent(intent))?;
         let build_plaintext = |content| Plaintext { name: new_name.to_owned(), content };
         let shared = build_plaintext(
             shared_root.as_ref().map_or(plaintext.content.clone(), |it| it.to_content(true)),
@@ -125,14 +137,15 @@ impl Vault {
         // A repeat writes again, because a version that was only read can still be replaced.
         let write = match existing.and_then(CachedRecord::as_content) {
             Some(_) => {
-                self.restore_missing_entry(existing, &base.index).await?;
-                self.write_version(
-                    target_index,
-                    Some((shared.clone(), None)),
-                    base_version,
-                    summary.is_seen,
-                )
-                .await
+                self.vault.as_catalog().restore_missing_entry(existing, &base.index).await?;
+                self.vault
+                    .write_version(
+                        target_index,
+                        Some((shared.clone(), None)),
+                        base_version,
+                        summary.is_seen,
+                    )
+                    .await
             }
             None => {
                 let (versions, check) = ((base_version, base_version), ready(Ok(true)));
@@ -169,7 +182,10 @@ impl Vault {
         if let Some(root) = root.filter(|root| root.has_write_access() && !chunk_ids.is_empty()) {
             let restoration = async {
                 // It must not give the chunks' secret after the new name's release has fired.
-                self.delete_companion(record_index, &latest.companion.unwrap_or_default()).await?;
+                self.vault
+                    .as_chunk_store()
+                    .delete_companion(record_index, &latest.companion.unwrap_or_default())
+                    .await?;
                 self.restore_write_access(record_index, &chunk_ids, &info, root).await
             };
             // After a failure, the new name only cannot delete these chunks.
@@ -180,26 +196,29 @@ impl Vault {
 
     /// Sets `release` of the record `source_index` on `record`, with the deadline that it has now.
     async fn copy_release(
-        &self,
+        self,
         source_index: u64,
         CachedRelease { policy, note, .. }: &CachedRelease,
         mut record: RecordInfo,
         plaintext: Plaintext,
         root: Option<Root>,
     ) -> Result<RecordInfo, VaultError> {
-        let target_index = derive_record_index(&self.seed, &record.name);
-        let (keys, mut copied_deadline_ms) = (self.derive_keys(target_index), None);
+        let target_index = derive_record_index(&self.vault.seed, &record.name);
+        let (keys, mut copied_deadline_ms) = (self.vault.derive_keys(target_index), None);
         // Another device's check-in can miss the new name until its release is set.
         loop {
-            let (source, target) =
-                tokio::try_join!(self.query_status(source_index), self.query_status(target_index))?;
+            let (source, target) = tokio::try_join!(
+                self.vault.query_status(source_index),
+                self.vault.query_status(target_index)
+            )?;
             let deadline_ms = policy.compute_deadline_ms(source.check_in_ms);
             if copied_deadline_ms == Some(deadline_ms) {
                 return Ok(record);
             } else if deadline_ms <= source.time_ms {
                 return Err(VaultError::DeadlinePassed);
             }
-            let mut draft = self.draft_release(&keys, note, deadline_ms, policy.interval_ms)?;
+            let mut draft =
+                self.vault.draft_release(&keys, note, deadline_ms, policy.interval_ms)?;
             // A second pass adds no index entry, and so would not learn of revoked check-in keys.
             draft.policy.apply_revocations(policy.count_revocations());
             draft.policy.supersede_check_in(target.check_in_ms, deadline_ms);
@@ -214,36 +233,39 @@ impl Vault {
                 draft,
                 age: Stopwatch::start(),
             };
-            (record, copied_deadline_ms) = (self.set_release(plan).await?, Some(deadline_ms));
+            (record, copied_deadline_ms) = (self.vault.set_release(plan).await?, Some(deadline_ms));
         }
     }
 
     /// Saves `root`, which can delete `chunk_ids`, over `record`, unless another rename of the
     /// removed record `source_index` may have taken one of them too.
     async fn restore_write_access(
-        &self,
+        self,
         source_index: u64,
         chunk_ids: &BTreeSet<RecordId>,
         record: &RecordInfo,
         mut root: Root,
     ) -> Result<Option<RecordInfo>, VaultError> {
-        let target_index = derive_record_index(&self.seed, &record.name);
-        let (mut moved, _) = self.read_moved_chunks(source_index).await?;
+        let target_index = derive_record_index(&self.vault.seed, &record.name);
+        let (mut moved, _) = self.vault.as_chunk_store().read_moved_chunks(source_index).await?;
         moved.remove_target(target_index);
         if chunk_ids.iter().any(|record_id| moved.has_chunk(record_id)) {
             return Ok(None);
         }
-        let cached = self.state.load_index()?.records.remove(&target_index);
+        let cached = self.vault.state.load_index()?.records.remove(&target_index);
         let cached =
             cached.filter(|it| it.version == record.version).ok_or(VaultError::Contention)?;
-        let draft =
-            cached.as_release().map(|it| self.redraft_release(target_index, it)).transpose()?;
+        let draft = cached
+            .as_release()
+            .map(|it| self.vault.redraft_release(target_index, it))
+            .transpose()?;
         if draft.is_some() {
-            self.seal_root(target_index, &mut root).await?;
+            self.vault.as_chunk_store().seal_root(target_index, &mut root).await?;
         }
         let content = root.to_content(draft.is_some());
         let content = Some((Plaintext { name: record.name.clone(), content }, draft));
         Ok(self
+            .vault
             .write_version(target_index, content, Some(record.version), record.is_seen)
             .await?
             .to_info())

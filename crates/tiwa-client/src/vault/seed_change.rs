@@ -214,7 +214,7 @@ impl Vault {
     /// A thief can erase a name from the catalog, and its release would still fire.
     pub(super) async fn list_names_to_move(&self) -> Result<BTreeSet<String>, VaultError> {
         let (cache, stored) = tokio::try_join!(
-            Box::pin(self.refresh_catalog()),
+            Box::pin(self.as_catalog().refresh_catalog()),
             Box::pin(self.read_release_index())
         )?;
         Ok(cache.list_names().into_iter().chain(stored.index.entries.into_keys()).collect())

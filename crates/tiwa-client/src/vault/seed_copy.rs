@@ -92,8 +92,13 @@ impl Vault {
                 Err(error) => _ = first_error.get_or_insert(error),
             };
             let (options, window) = (mode.into(), &mut CallWindow::default());
-            let result =
-                Box::pin(target.put_group(&small_files, &options, window, &mut add_copy)).await;
+            let result = Box::pin(target.as_writer().put_group(
+                &small_files,
+                &options,
+                window,
+                &mut add_copy,
+            ))
+            .await;
             self.state.store_cache(CHANGE_FILE_NAME, change)?;
             first_error.map_or(result, Err)?;
         }
@@ -199,8 +204,10 @@ impl Vault {
             UploadSource::for_file(files, Some(content.size_bytes), has_holes)?
         };
         let report_transfer = |progress| on_progress(SeedChangeProgress::Transfer(progress));
-        let result =
-            self.put_content(new_name, upload_source, &mode.into(), &report_transfer).await;
+        let result = self
+            .as_writer()
+            .put_content(new_name, upload_source, &mode.into(), &report_transfer)
+            .await;
         let download_error = download_error.lock().expect("no holder panics").take();
         match download_error.map_or(result, Err) {
             // The caller has found no other content, so an interrupted call has saved this.

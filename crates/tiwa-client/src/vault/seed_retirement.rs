@@ -163,7 +163,9 @@ impl Vault {
             }
             // Only chunks need the catalog entry and the ledger of a removal.
             match record.is_chunked() {
-                true => Box::pin(previous.remove_version(name, Some(record.version))).await,
+                true => {
+                    Box::pin(previous.as_writer().remove_version(name, Some(record.version))).await
+                }
                 false => {
                     previous.write_record(record_index, None, Some(record.version)).await.map(drop)
                 }
@@ -241,7 +243,7 @@ impl Vault {
 
     /// Empties the catalog and both release indexes, unless one has a name beyond `names`.
     async fn delete_lists(&self, names: &BTreeSet<String>) -> Result<(), VaultError> {
-        let index = self.refresh_catalog().await?;
+        let index = self.as_catalog().refresh_catalog().await?;
         if !index.list_catalog_names().is_subset(names) {
             return Err(VaultError::Contention);
         }

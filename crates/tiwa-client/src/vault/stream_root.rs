@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use tiwa_crypto::hash::{Digest, hash_value};
 
 use super::{
-    DirectoryEntry, Vault, VaultError,
+    DirectoryEntry, VaultError,
     listing::{MAX_LISTING_BYTES, decode_listing},
     pack_reader::PackRetries,
     root::{CHUNK_BYTES, ChunkReference, ChunkSecret, MAX_TOTAL_BYTES},
+    transfer::ChunkStore,
     tree::manifest::{Blob, ChunkSet, Entry, EntryKind, Manifest, Pack},
 };
 use crate::Secret;
@@ -97,9 +98,9 @@ impl StreamRoot {
     }
 }
 
-impl Vault {
+impl ChunkStore<'_> {
     pub(super) async fn read_stream_manifest(
-        &self,
+        self,
         root: &StreamRoot,
     ) -> Result<Manifest, VaultError> {
         let packs = root.list_packs();
@@ -119,7 +120,7 @@ impl Vault {
     }
 
     /// Downloads a directory's listing, or its copy if a chunk of that is missing.
-    async fn read_listing(&self, root: &StreamRoot, packs: &[Pack]) -> Result<Vec<u8>, VaultError> {
+    async fn read_listing(self, root: &StreamRoot, packs: &[Pack]) -> Result<Vec<u8>, VaultError> {
         let mut chunk_error = VaultError::UnexpectedRecord;
         for range in [root.size_bytes..root.get_stream_bytes(), root.get_copy_range()] {
             let blobs: BTreeMap<_, _> = (locate_blobs(range).into_iter())

@@ -228,7 +228,7 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
             }
             self.running.spawn(async move {
                 let started_at = Instant::now();
-                let result = vault.run_chunk_job(job).await;
+                let result = vault.as_chunk_store().run_chunk_job(job).await;
                 (key, started_at.elapsed(), result)
             });
         }
@@ -270,6 +270,12 @@ impl<'a, Key: Copy + Ord + Send + 'static> Transfer<'a, Key> {
     }
 }
 
+/// Reads, checks and deletes the chunks of a vault's records.
+#[derive(Clone, Copy)]
+pub struct ChunkStore<'a> {
+    pub vault: &'a Vault,
+}
+
 impl Vault {
     /// Pauses every transfer on this state directory until the future is dropped.
     pub(super) async fn pause_transfers(&self) -> Infallible {
@@ -281,17 +287,19 @@ impl Vault {
         let _ = lock_file.as_ref().map(|file| file.set_modified(SystemTime::now()));
         std::future::pending().await
     }
+}
 
+impl ChunkStore<'_> {
     /// Returns those of `chunks` that are deleted or lost.
     pub(super) async fn find_missing_chunks(
-        &self,
+        self,
         mut chunks: Vec<RecordKeys>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<BTreeSet<RecordId>, VaultError> {
         let mut missing_ids: BTreeSet<_> = chunks.iter().map(RecordKeys::record_id).collect();
         let total_bytes = chunks.len() as u64 * CHUNK_BYTES as u64;
-        let mut transfer = Transfer::new(self, Some(total_bytes), on_progress)
-            .share_connection_if_small(self, chunks.len() as u64 * CHECK_BYTES);
+        let mut transfer = Transfer::new(self.vault, Some(total_bytes), on_progress)
+            .share_connection_if_small(self.vault, chunks.len() as u64 * CHECK_BYTES);
         loop {
             while transfer.has_capacity()
                 && let Some(keys) = chunks.pop()
@@ -310,7 +318,7 @@ impl Vault {
         }
     }
 
-    async fn run_chunk_job(&self, job: ChunkJob) -> Result<Vec<u8>, VaultError> {
+    async fn run_chunk_job(self, job: ChunkJob) -> Result<Vec<u8>, VaultError> {
         let result = match job {
             ChunkJob::Read(chunk, byte_count) => return self.read_chunk(&chunk, byte_count).await,
             ChunkJob::Check(keys) => {
@@ -321,10 +329,11 @@ impl Vault {
                 let plaintext = Plaintext { name: String::new(), content: content.to_vec() };
                 let keys = secret.derive_keys();
                 // Otherwise a staged earlier attempt may preempt this one after all of it is sent.
-                let counter = Version::start_generation(self.get_generation(&keys)).counter;
+                let counter = Version::start_generation(self.vault.get_generation(&keys)).counter;
                 let replaced = Version { counter: counter + attempt_count, random: u64::MAX };
                 let precondition = Precondition::Overwrite((attempt_count > 0).then_some(replaced));
-                self.client
+                self.vault
+                    .client
                     .run_write(
                         &keys,
                         Some((plaintext, None)),
@@ -336,7 +345,7 @@ impl Vault {
             }
             ChunkJob::Delete(secret) => {
                 let keys = secret.derive_keys();
-                let version = match self.client.read(&keys, ReadHint::HeaderOnly).await {
+                let version = match self.vault.client.read(&keys, ReadHint::HeaderOnly).await {
                     Err(ClientError::Operation {
                         error: OperationError::Unconfirmed(version, _),
                         ..
@@ -347,15 +356,15 @@ impl Vault {
                 if version.is_none() {
                     return Ok(Vec::new());
                 }
-                self.client.write(&keys, None, Precondition::Overwrite(version)).await
+                self.vault.client.write(&keys, None, Precondition::Overwrite(version)).await
             }
         };
-        self.collect_faults(result, |saved| &saved.faults)?;
+        self.vault.collect_faults(result, |saved| &saved.faults)?;
         Ok(Vec::new())
     }
 
     async fn read_chunk(
-        &self,
+        self,
         chunk: &ChunkReference,
         byte_count: usize,
     ) -> Result<Vec<u8>, VaultError> {
@@ -371,12 +380,12 @@ impl Vault {
 
     /// The chunk is missing if `accept_value` returns `None`.
     async fn read_chunk_record(
-        &self,
+        self,
         keys: &RecordKeys,
         hint: ReadHint,
         accept_value: impl FnOnce(ReadValue) -> Option<Vec<u8>>,
     ) -> Result<Vec<u8>, VaultError> {
-        let mut result = self.client.read(keys, hint).await;
+        let mut result = self.vault.client.read(keys, hint).await;
         let mut missing_error = VaultError::MissingChunk;
         if let Err(client_error @ ClientError::Operation { error, faults }) = &result {
             let unauthorized = FaultKind::Refused(Refusal::Unauthorized);
@@ -388,10 +397,11 @@ impl Vault {
                     Uncertainty::Permanent => VaultError::LostChunk,
                     Uncertainty::Temporary => client_error.clone().into(),
                 };
-                result = self.client.read_unconfirmed(keys).await;
+                result = self.vault.client.read_unconfirmed(keys).await;
             }
         }
-        accept_value(self.collect_faults(result, |read| &read.faults)?.value).ok_or(missing_error)
+        accept_value(self.vault.collect_faults(result, |read| &read.faults)?.value)
+            .ok_or(missing_error)
     }
 }
 

@@ -261,8 +261,12 @@ impl Vault {
         let blobs =
             saved.iter().flat_map(|entry| &entry.blobs).filter(|it| copy.find_blob(it).is_none());
         let pack_indexes = blobs.filter_map(|blob| Some(blob.pack_index? as usize)).collect();
-        let mut file = self.open_partial_file(manifest.clone(), pack_indexes, &directory).await?;
-        if let Some(error) = self.fill_partial_file(&mut file, on_progress).await? {
+        let mut file = self
+            .as_chunk_store()
+            .open_partial_file(manifest.clone(), pack_indexes, &directory)
+            .await?;
+        if let Some(error) = self.as_chunk_store().fill_partial_file(&mut file, on_progress).await?
+        {
             return Err(error);
         }
         let staging = StagingDirectory::create(&self.state.path, &directory);

@@ -31,6 +31,7 @@ use super::{
     },
     upload_base::UploadBase,
     upload_source::{StreamEntry, UploadSource},
+    write::RecordWriter,
     write::{Change, ContentKind, NewRoot},
 };
 use crate::{ReadHint, Secret, Version};
@@ -126,7 +127,7 @@ impl Vault {
                     .for_each(|link| (options.on_external_link)(link));
             }
             attempt_count += 1;
-            match self.put_content(name, source, options, on_progress).await {
+            match self.as_writer().put_content(name, source, options, on_progress).await {
                 Err(VaultError::Contention)
                     if is_directory && attempt_count < MAX_MERGE_ATTEMPTS => {}
                 result => return result,
@@ -164,11 +165,13 @@ impl Vault {
         on_progress: ProgressCallback<'_>,
     ) -> Result<RecordInfo, VaultError> {
         let source = UploadSource::from_stream(content.boxed(), entries)?;
-        self.put_content(name, source, &mode.into(), on_progress).await
+        self.as_writer().put_content(name, source, &mode.into(), on_progress).await
     }
+}
 
+impl RecordWriter<'_> {
     pub(super) async fn put_content(
-        &self,
+        self,
         name: &str,
         mut source: UploadSource<'_>,
         options: &PutOptions,
@@ -186,14 +189,14 @@ impl Vault {
     }
 
     async fn upload_tree(
-        &self,
+        self,
         name: &str,
         mut source: UploadSource<'_>,
         options: &PutOptions,
         on_progress: ProgressCallback<'_>,
     ) -> Result<CachedRecord, VaultError> {
-        let record_index = derive_record_index(&self.seed, name);
-        let mut file = self.state.lock_ledger(record_index)?;
+        let record_index = derive_record_index(&self.vault.seed, name);
+        let mut file = self.vault.state.lock_ledger(record_index)?;
         let total_bytes = source.expected_bytes;
         let on_progress: ProgressCallback<'_> =
             if source.fits_in_root() { &|_| {} } else { on_progress };
@@ -213,25 +216,30 @@ impl Vault {
         let (no_manifest, tree) = (Manifest::default(), base.latest.tree.clone());
         let manifest = tree.as_ref().map_or(&no_manifest, |tree| &tree.manifest);
         let loss_time_ms =
-            self.network().list_data_losses().last().map_or(0, |loss| loss.time_ms());
+            self.vault.network().list_data_losses().last().map_or(0, |loss| loss.time_ms());
         let mut missing_ids = BTreeSet::new();
         if tree
             .as_ref()
             .is_some_and(|it| options.verifies_chunks || it.root.checked_at_ms < loss_time_ms)
         {
-            missing_ids =
-                self.find_missing_chunks(manifest.list_chunk_keys(), report_state).await?;
+            missing_ids = self
+                .vault
+                .as_chunk_store()
+                .find_missing_chunks(manifest.list_chunk_keys(), report_state)
+                .await?;
         }
         let new_salt = || Digest(*upload_secret.derive_secret("tiwa/2/salt", &()).expose_bytes());
-        let keys =
-            TreeKeys::derive(&self.seed, tree.as_ref().map_or_else(new_salt, |it| it.root.salt));
+        let keys = TreeKeys::derive(
+            &self.vault.seed,
+            tree.as_ref().map_or_else(new_salt, |it| it.root.salt),
+        );
         let (copy_id, baseline) =
             (keys.derive_copy_id(source.directory.as_deref()), base.baseline.take());
         let owner_secret = tree.as_ref().and_then(|tree| tree.root.owner_secret.clone());
         let owner_secret =
             owner_secret.unwrap_or_else(|| upload_secret.derive_secret("tiwa/2/owner-secret", &()));
         let mut writer = TreeWriter::new(keys, owner_secret, upload_secret, manifest, &missing_ids);
-        let mut upload = PackUpload::new(self, Some(&mut file), total_bytes, on_progress);
+        let mut upload = PackUpload::new(self.vault, Some(&mut file), total_bytes, on_progress);
         source.write_entries(&mut writer, &mut upload).await?;
         // A stream has at most a time in milliseconds, and replacing attributes would change every node.
         if source.is_directory && source.directory.is_none() {
@@ -262,12 +270,12 @@ impl Vault {
             base.find_unchanged_record(record_index, &root, &file.ledger, loss_time_ms)
         {
             if source.is_directory {
-                self.state.store_baseline(copy_id, &next_baseline)?;
+                self.vault.state.store_baseline(copy_id, &next_baseline)?;
             }
             return Ok(record.clone());
         }
         if let Some(baseline) = baseline.clone() {
-            self.state.store_baseline(copy_id, &baseline.add_candidate(&next_baseline))?;
+            self.vault.state.store_baseline(copy_id, &baseline.add_candidate(&next_baseline))?;
         }
         let record = match self.save_root(name, &root, options.mode, base, file, on_progress).await
         {
@@ -277,17 +285,17 @@ impl Vault {
             }
             result => result?,
         };
-        self.state.store_nodes(record_index, new_tree.sealed_nodes);
+        self.vault.state.store_nodes(record_index, new_tree.sealed_nodes);
         if source.is_directory {
             // A full disk must not hide the saved write, and the stored baseline is still safe.
-            let _ = self.state.store_baseline(copy_id, &next_baseline);
+            let _ = self.vault.state.store_baseline(copy_id, &next_baseline);
         }
         Ok(record)
     }
 
     /// Writes `root` through an outage, unless one of its new chunks is missing before an attempt.
     async fn save_root(
-        &self,
+        self,
         name: &str,
         root: &NewRoot,
         mode: PutMode,
@@ -327,11 +335,16 @@ impl Vault {
     /// Ends the upload in `file` if a saved chunk is missing. A device with a copy of the ledger can
     /// delete chunks while the record's version is unchanged, and may go on to delete the others.
     async fn end_incomplete_upload(
-        &self,
+        self,
         file: &mut LedgerFile<'_>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<(), VaultError> {
-        if self.find_missing_chunks(file.ledger.list_saved_chunks(), on_progress).await?.is_empty()
+        if self
+            .vault
+            .as_chunk_store()
+            .find_missing_chunks(file.ledger.list_saved_chunks(), on_progress)
+            .await?
+            .is_empty()
         {
             return Ok(());
         }
@@ -342,12 +355,12 @@ impl Vault {
     /// Resumes or begins the upload in `file`, and returns its secret. A record without content first
     /// gets a permanent marker as the upload's base version.
     async fn prepare_upload(
-        &self,
+        self,
         UploadRequest { name, mode, content_kind, new_bytes, fits_in_root, directory }: UploadRequest<'_>,
         file: &mut LedgerFile<'_>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<(Secret, UploadBase), VaultError> {
-        let record_index = derive_record_index(&self.seed, name);
+        let record_index = derive_record_index(&self.vault.seed, name);
         retry_on_conflict(file, |file| async move {
             let mut base = self.check_upload(name, mode, content_kind, directory).await?;
             self.end_incomplete_upload(file, on_progress).await?;
@@ -361,7 +374,8 @@ impl Vault {
             .div_ceil(CHUNK_BYTES as u64);
             let started_chunks = (file.ledger.chunks.values())
                 .filter(|(_, state)| matches!(state, ChunkState::Started(_) | ChunkState::Saved));
-            self.check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
+            self.vault
+                .check_token_balance(chunk_count.saturating_sub(started_chunks.count() as u64))?;
             match self.save_base_marker(record_index, &base.latest, on_progress).await {
                 Err(error) if error.is_conflict() => return Ok(Continue(file)),
                 Err(error) => return Err(error),
@@ -379,7 +393,7 @@ impl Vault {
     /// Writes a permanent marker over `latest` through an outage, and returns its version. Returns
     /// `None` if `latest` needs none.
     async fn save_base_marker(
-        &self,
+        self,
         record_index: u64,
         latest: &LatestVersion,
         on_progress: ProgressCallback<'_>,
@@ -390,7 +404,9 @@ impl Vault {
                 if !self.needs_base_marker(record_index, latest).await? {
                     return Ok::<_, VaultError>(None);
                 }
-                Ok(Some(self.write_permanent_marker(record_index, latest.version).await?.version))
+                Ok(Some(
+                    self.vault.write_permanent_marker(record_index, latest.version).await?.version,
+                ))
             };
             let delay = match attempt.await {
                 Err(error) if !error.is_conflict() => outage.record_failure(error)?,
@@ -408,14 +424,14 @@ impl Vault {
     /// Whether `latest` is an absence, or a marker that can become one. A marker must not replace an
     /// unconfirmed record, whose loss it would hide, or the base of another device's upload.
     async fn needs_base_marker(
-        &self,
+        self,
         record_index: u64,
         latest: &LatestVersion,
     ) -> Result<bool, VaultError> {
         if latest.has_content || !latest.is_confirmed || latest.version.is_none() {
             return Ok(latest.is_confirmed && !latest.has_content);
         }
-        let read = self.read_checked(record_index, None, ReadHint::HeaderOnly).await?;
+        let read = self.vault.read_checked(record_index, None, ReadHint::HeaderOnly).await?;
         Ok(!read.is_permanent_marker || read.version != latest.version)
     }
 }

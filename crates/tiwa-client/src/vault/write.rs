@@ -134,25 +134,33 @@ impl<'a> Change<'a> {
     }
 }
 
+/// Saves, renames and removes a vault's named records.
+#[derive(Clone, Copy)]
+pub struct RecordWriter<'a> {
+    pub vault: &'a Vault,
+}
+
 impl Vault {
     /// Deletes the content of `name`, provided that this device has read or written it, and then
     /// erases the name from the catalog. It also discards an interrupted upload of `name`.
     pub async fn remove(&self, name: &str) -> Result<(), VaultError> {
-        self.remove_version(name, None).await
+        self.as_writer().remove_version(name, None).await
     }
+}
 
-    /// Like [`Self::remove`]. See [`Change::Deletion`].
+impl<'a> RecordWriter<'a> {
+    /// Like [`Vault::remove`]. See [`Change::Deletion`].
     pub(super) async fn remove_version(
-        &self,
+        self,
         name: &str,
         version: Option<Version>,
     ) -> Result<(), VaultError> {
         let name = normalize_name(name)?;
-        let record_index = derive_record_index(&self.seed, &name);
-        if !self.state.load_ledger(record_index)?.chunks.is_empty() {
+        let record_index = derive_record_index(&self.vault.seed, &name);
+        if !self.vault.state.load_ledger(record_index)?.chunks.is_empty() {
             // The intent permits the deletion of a name that has no content yet.
             let intent = Change::Deletion(version).to_intent(record_index);
-            self.update_index(|index| index.add_intent(intent))?;
+            self.vault.update_index(|index| index.add_intent(intent))?;
         }
         let mut ledger_file = None;
         let result = self
@@ -174,21 +182,23 @@ impl Vault {
                 file.ledger = ChunkLedger::default();
                 file.store_ledger()?;
                 // That root also relies on the entry. The intent remains, and permits a repeat.
-                if self.state.load_index()?.has_entry(&name) {
+                if self.vault.state.load_index()?.has_entry(&name) {
                     return Err(VaultError::NameNotErased(Box::new(error)));
                 }
             }
             (result, ledger_file) => {
                 let deletion = result?;
                 drop(ledger_file);
-                self.remove_seen_terms(record_index);
-                self.state.store_nodes(record_index, Vec::new());
-                let result = Box::pin(self.erase_catalog_entries(&name, &deletion)).await;
+                self.vault.remove_seen_terms(record_index);
+                self.vault.state.store_nodes(record_index, Vec::new());
+                let result =
+                    Box::pin(self.vault.as_catalog().erase_catalog_entries(&name, &deletion)).await;
                 result.map_err(|error| VaultError::NameNotErased(Box::new(error)))?;
             }
         }
         // A full disk must not hide the removal, and a remaining intent only permits a retry.
         let _ = self
+            .vault
             .state
             .update_index(|index| index.intents.retain(|other| other.record_index != record_index));
         Ok(())
@@ -197,19 +207,20 @@ impl Vault {
     /// Reads the record, checks that the write is allowed, and writes over exactly that version. It
     /// locks `ledger_file` if chunks are involved and the caller has not. A recent `first_base` replaces
     /// the first read.
-    pub(super) async fn apply_change<'a>(
-        &'a self,
+    pub(super) async fn apply_change(
+        self,
         name: &str,
         change: Change<'_>,
         mode: PutMode,
         first_base: Option<WriteBase>,
         ledger_file: &mut Option<LedgerFile<'a>>,
     ) -> Result<CachedRecord, VaultError> {
-        let intent = change.to_intent(derive_record_index(&self.seed, name));
-        let (write, index) = (NamedWrite { name, change, mode, intent }, &self.state.load_index()?);
+        let intent = change.to_intent(derive_record_index(&self.vault.seed, name));
+        let (write, index) =
+            (NamedWrite { name, change, mode, intent }, &self.vault.state.load_index()?);
         // Remembers an abandoned version, so that the next write does not wait for its commit.
-        let record_id = self.derive_keys(intent.record_index).record_id();
-        let _activity = self.client.active_records.open_record(record_id);
+        let record_id = self.vault.derive_keys(intent.record_index).record_id();
+        let _activity = self.vault.client.active_records.open_record(record_id);
         let is_recent = |base: &WriteBase| base.age.is_some_and(|age| age.is_within(MAX_BASE_AGE));
         let base = first_base.filter(is_recent).or_else(|| {
             let build_base = || WriteBase { index: index.clone(), is_confirmed: true, age: None };
@@ -234,9 +245,9 @@ impl Vault {
     }
 
     /// Whether `write` is small, and needs no consent if `cache` is up to date.
-    fn may_stage_over_cache(&self, write: NamedWrite<'_>, cache: &Index) -> bool {
+    fn may_stage_over_cache(self, write: NamedWrite<'_>, cache: &Index) -> bool {
         let cached = cache.records.get(&write.intent.record_index);
-        let vault = Self { consent_handler: None, ..self.clone() };
+        let vault = Vault { consent_handler: None, ..self.vault.clone() };
         // A listed name without cached content probably has content.
         let is_predictable = match cached.filter(|record| record.as_content().is_some()) {
             Some(record) => !record.is_fired(),
@@ -246,6 +257,7 @@ impl Vault {
             && is_predictable
             && matches!(self.involves_chunks(write.intent.record_index, cached), Ok(false))
             && vault
+                .as_writer()
                 .authorize_write(cache, write.intent, write.mode, write.change.to_kind(), true)
                 .is_ok()
     }
@@ -253,7 +265,7 @@ impl Vault {
     /// Returns whether `write` may be committed over `base`. It reads the record if `base` is only
     /// cached, and stores that read in `read_base`.
     async fn prepare_commit(
-        &self,
+        self,
         NamedWrite { name, change, mode, intent }: NamedWrite<'_>,
         base: &WriteBase,
         read_base: &OnceLock<WriteBase>,
@@ -272,18 +284,20 @@ impl Vault {
             self.authorize_write(index, intent, mode, change.to_kind(), true).map(|()| true)
         };
         let kept = latest.filter(|_| intent.content_digest.is_some());
-        let (is_current, ()) =
-            tokio::try_join!(confirm_cache, self.restore_missing_entry(kept, &base.index))?;
+        let (is_current, ()) = tokio::try_join!(
+            confirm_cache,
+            self.vault.as_catalog().restore_missing_entry(kept, &base.index)
+        )?;
         // An intent permits an overwrite, which would discard the merged changes.
         if is_current && change.as_root().is_none_or(|root| root.is_seen) {
-            self.update_index(|index| index.add_intent(intent))?;
+            self.vault.update_index(|index| index.add_intent(intent))?;
         }
         Ok(is_current)
     }
 
     /// Writes over `base`, and continues after a conflict.
-    async fn attempt_change<'a>(
-        &'a self,
+    async fn attempt_change(
+        self,
         write: NamedWrite<'_>,
         mut base: WriteBase,
         conflicting_version: Option<Version>,
@@ -307,7 +321,7 @@ impl Vault {
         let latest = base.index.records.get(&record_index);
         self.authorize_write(&base.index, intent, mode, change.to_kind(), is_confirmed)?;
         if ledger_file.is_none() && self.involves_chunks(record_index, latest)? {
-            *ledger_file = Some(self.state.lock_ledger(record_index)?);
+            *ledger_file = Some(self.vault.state.lock_ledger(record_index)?);
         }
         let mut previous_upload = None;
         if let Some(file) = ledger_file {
@@ -342,7 +356,7 @@ impl Vault {
                 let keeps_marker = keeps_marker && content.is_none();
                 let options = WriteOptions { keeps_marker, ..WriteOptions::default() };
                 let gate = CommitGate::default();
-                let staging = self.write_with_barrier(
+                let staging = self.vault.write_with_barrier(
                     record_index,
                     content,
                     replaced_version,
@@ -379,7 +393,7 @@ impl Vault {
 
     /// Returns the chunks of `base`, which `write` replaces.
     async fn read_replaced_version(
-        &self,
+        self,
         write: NamedWrite<'_>,
         base: &WriteBase,
         file: &LedgerFile<'_>,
@@ -393,7 +407,13 @@ impl Vault {
             return Ok(known.clone());
         }
         let (prefetched, retries) = (PrefetchedRoot::default(), PackRetries::Never);
-        let read = self.read_root(record_index, latest, base.is_confirmed, prefetched, retries);
+        let read = self.vault.as_chunk_store().read_root(
+            record_index,
+            latest,
+            base.is_confirmed,
+            prefetched,
+            retries,
+        );
         if write.change.to_kind().is_some() || latest.and_then(CachedRecord::as_release).is_none() {
             return read.await;
         }
@@ -406,17 +426,17 @@ impl Vault {
 
     /// Whether a write over `latest` needs the record's ledger.
     fn involves_chunks(
-        &self,
+        self,
         record_index: u64,
         latest: Option<&CachedRecord>,
     ) -> Result<bool, VaultError> {
         Ok(latest.is_some_and(CachedRecord::is_chunked)
-            || !self.state.load_ledger(record_index)?.chunks.is_empty())
+            || !self.vault.state.load_ledger(record_index)?.chunks.is_empty())
     }
 
     /// Returns the content of `write` with the release of `confirmed`, or `None` for a deletion.
     async fn build_content(
-        &self,
+        self,
         NamedWrite { name, change, intent, .. }: NamedWrite<'_>,
         confirmed: Option<&CachedRecord>,
     ) -> Result<Option<(Plaintext, Option<ReleaseDraft>)>, VaultError> {
@@ -426,43 +446,38 @@ impl Vault {
             Change::Chunked(NewRoot { root, .. }) => {
                 let mut root = root.clone();
                 if release.is_some() {
-                    self.seal_root(intent.record_index, &mut root).await?;
+                    self.vault.as_chunk_store().seal_root(intent.record_index, &mut root).await?;
                 }
                 root.to_content(release.is_some())
             }
             Change::Deletion(_) => return Ok(None),
         };
-        let draft = release.map(|release| self.redraft_release(intent.record_index, release));
+        let draft = release.map(|release| self.vault.redraft_release(intent.record_index, release));
         Ok(Some((Plaintext { name: name.to_owned(), content }, draft.transpose()?)))
     }
 
     /// Updates the intents and the releases after `record` has replaced `base`. It ignores errors,
     /// which must not hide the saved write.
-    async fn complete_change(
-        &self,
-        write: NamedWrite<'_>,
-        base: &WriteBase,
-        record: &CachedRecord,
-    ) {
+    async fn complete_change(self, write: NamedWrite<'_>, base: &WriteBase, record: &CachedRecord) {
         let NamedWrite { name, intent, .. } = write;
         let has_content = intent.content_digest.is_some();
         if has_content {
-            let _ = self.update_index(|index| index.intents.retain(|other| *other != intent));
+            let _ = self.vault.update_index(|index| index.intents.retain(|other| *other != intent));
         }
         let latest = base.index.records.get(&intent.record_index);
         let release = latest.and_then(CachedRecord::as_release).filter(|_| base.is_confirmed);
-        self.store_seen_terms(release.map(|release| (name, release.to_terms())));
+        self.vault.store_seen_terms(release.map(|release| (name, release.to_terms())));
         let may_have_had_release =
             latest.map_or(!base.is_confirmed && !has_content, |it| it.as_release().is_some());
         if may_have_had_release && record.as_release().is_none() {
-            self.remove_release_entry(name, record).await;
+            self.vault.remove_release_entry(name, record).await;
         }
     }
 
     /// Adds a catalog entry for the deletion of `latest`, the version of `name` in `index`. Returns
     /// whether that is saved, or is not needed.
     async fn announce_removal(
-        &self,
+        self,
         name: &str,
         latest: &CachedRecord,
         index: &Index,
@@ -470,7 +485,7 @@ impl Vault {
         if latest.as_content().is_none() && !index.has_entry(name) {
             return Ok(true);
         }
-        let entry_write = Box::pin(self.add_removal_entry(name, latest.version));
+        let entry_write = Box::pin(self.vault.as_catalog().add_removal_entry(name, latest.version));
         if latest.as_release().is_some() {
             // An unavailable entry must not stop the cancellation of a release.
             let delay = self.compute_cancellation_delay(name, index);
@@ -484,15 +499,16 @@ impl Vault {
     }
 
     /// Returns how long the removal of `name`, which has a release, waits for another record.
-    fn compute_cancellation_delay(&self, name: &str, index: &Index) -> Duration {
-        let deadline = self.list_cached_deadlines(index).into_iter().find(|it| it.name == name);
+    fn compute_cancellation_delay(self, name: &str, index: &Index) -> Duration {
+        let deadline =
+            self.vault.list_cached_deadlines(index).into_iter().find(|it| it.name == name);
         let delay = Duration::from_millis(deadline.map_or(0, |it| it.remaining_ms) / 100);
         delay.clamp(MIN_CANCELLATION_DELAY, MAX_CANCELLATION_DELAY)
     }
 
     /// Fails unless `intent` may replace the version in `index`. `kind` is `None` for a deletion.
     pub(super) fn authorize_write(
-        &self,
+        self,
         index: &Index,
         intent: Intent,
         mode: PutMode,
@@ -504,7 +520,7 @@ impl Vault {
         let existing = latest.and_then(CachedRecord::as_content);
         match (check_intent(intent, mode, existing, &index.intents), latest) {
             (Err(VaultError::UnseenVersion), Some(latest))
-                if self.is_recovered_content(record_index, latest)? =>
+                if self.vault.is_recovered_content(record_index, latest)? =>
             {
                 hazards.extend(kind.map(|_| Hazard::UnreadContent));
             }
@@ -523,26 +539,26 @@ impl Vault {
             });
         }
         hazards.extend(if is_confirmed {
-            self.find_unseen_release(record_index, latest)?
+            self.vault.find_unseen_release(record_index, latest)?
         } else {
             latest.as_release().map(|release| Hazard::DroppedRelease(release.to_terms()))
         });
-        self.require_consent(record_index, hazards)
+        self.vault.require_consent(record_index, hazards)
     }
 
     /// Reads the version of `name` that a write replaces. Only an overwrite that `has_content` may
     /// replace one that missing members can still confirm.
     pub(super) async fn read_write_base(
-        &self,
+        self,
         name: &str,
         mode: PutMode,
         has_content: bool,
     ) -> Result<WriteBase, VaultError> {
         if mode == PutMode::Overwrite {
-            self.check_release_moved(name)?;
+            self.vault.check_release_moved(name)?;
         }
-        let record_index = derive_record_index(&self.seed, name);
-        let (index, is_confirmed) = match self.refresh_records(vec![record_index]).await {
+        let record_index = derive_record_index(&self.vault.seed, name);
+        let (index, is_confirmed) = match self.vault.refresh_records(vec![record_index]).await {
             Err(error)
                 if error.is_data_loss()
                     || (matches!(error, VaultError::Unconfirmed)
@@ -550,13 +566,13 @@ impl Vault {
                         && has_content) =>
             {
                 let surviving =
-                    self.isolate_downloads().read_surviving_version(record_index).await?;
+                    self.vault.isolate_downloads().read_surviving_version(record_index).await?;
                 // Without a version in the network, the write is a creation.
                 let update = |index: &mut Index| match &surviving {
                     Some((_, record)) => index.merge_record(record_index, record),
                     None => drop(index.records.remove(&record_index)),
                 };
-                (self.update_index(update)?, false)
+                (self.vault.update_index(update)?, false)
             }
             result => (result?, true),
         };
@@ -566,7 +582,7 @@ impl Vault {
             if !has_content {
                 return Err(VaultError::Fired);
             }
-            Box::pin(self.create_successor(name)).await?;
+            Box::pin(self.vault.create_successor(name)).await?;
             return Box::pin(self.read_write_base(name, mode, has_content)).await;
         }
         Ok(WriteBase { index, is_confirmed, age: Some(Stopwatch::start()) })

@@ -12,9 +12,10 @@ use super::{
     manifest::{Blob, ChunkSet, Entry, EntryKind, Manifest, Pack, compare_with_subtree},
     node::{Item, Node, TreeRoot},
 };
+use crate::vault::transfer::ChunkStore;
 use crate::{
     Secret,
-    vault::{Vault, VaultError, pack_reader::PackRetries},
+    vault::{VaultError, pack_reader::PackRetries},
 };
 
 /// Reads a tree one level at a time, without I/O.
@@ -164,11 +165,11 @@ impl TreeRead {
     }
 }
 
-impl Vault {
+impl ChunkStore<'_> {
     /// Downloads the nodes of `root`, or those of its `subtree`. With the `record_index` of the owner's
     /// record, it uses and updates the device's cache.
     pub(in crate::vault) async fn read_tree(
-        &self,
+        self,
         root: &TreeRoot,
         subtree: Option<&str>,
         record_index: Option<u64>,
@@ -176,7 +177,7 @@ impl Vault {
     ) -> Result<TreeRead, VaultError> {
         let mut reader = TreeReader::new(root, subtree)?;
         let record_index = record_index.filter(|_| root.height > 0);
-        let cache = record_index.map(|it| self.state.load_nodes(it)).unwrap_or_default();
+        let cache = record_index.map(|it| self.vault.state.load_nodes(it)).unwrap_or_default();
         let (mut sealed_nodes, mut loss) = (Vec::<(Secret, Vec<u8>)>::new(), None);
         while let Some(blobs) = reader.start_level()? {
             let get_cached = |blob: &Blob| match blob.pack_index {
@@ -218,7 +219,7 @@ impl Vault {
         }
         let manifest = reader.finish_manifest()?;
         if let (Some(record_index), None) = (record_index, subtree) {
-            self.state.store_nodes(record_index, sealed_nodes);
+            self.vault.state.store_nodes(record_index, sealed_nodes);
         }
         Ok(TreeRead::Complete(manifest))
     }
