@@ -112,6 +112,7 @@ The two slow saves followed each other, 12 s after a departure. Their cause was 
 4. **The partition refused what it had to.** With a quarter of the peers unreachable, 40% of the shards lack a quorum (computed), and 41% of the reads were refused.
 5. **The healing collapsed the network for 50 s, so the second question's answer is no.** The lost host's peers had been removed at 190 s, but only 30 handoffs ended until 216 s. Then 3,200 ran at about 65 a second. That took a machine from 24,000 to 34,000 packets a second,
    about 3,000 for each handoff, and saturated the tunnels. The link rate fell to 100, and guards refused up to 59%. A minute after the healing they still refused 9%. For each machine, this was five times the highest rate of repairs at full size.
+   The probable cause of the standstill, and the later change of the pacing, are in [the directory's entry](directory-at-4000-peers.md). No run has followed it.
 6. **With this limit on the link rate, the peak is near the capacity.** At twice the peak 36% were refused, with a p50 of 1.4 s. Ten to 20 s later 3% still were, by 9 guards, while 41% of the relays' frames were in use.
    The period with exponent 0.8 fell into the recovery, so it shows nothing about hot records.
 
