@@ -99,7 +99,7 @@ A cached snapshot with an offset would resume only at the same peer, and only fo
 bootstrap peer each time. Every row already has the epoch of its last change, so a request instead says up to which row it has which epoch, and any peer sends the rest and what
 has changed since. In the test, a download that is cut after every third part takes under 25% more bytes. Parts cannot be verified alone, so a failure after resuming is retried from the start at the same peer.
 
-## What still exceeds 600 kB
+## What still exceeded 600 kB
 
 - Proofs of the authority sets. The model's 46 changes took 11 kB. If designated machines leave as often as volunteers, there are 30 changes a day, and the
   margin lasts about 2 days. The groups are asked for a checkpoint after 1,000 changes, which is 240 to 400 kB. Only more frequent checkpoints remove that.
@@ -108,6 +108,22 @@ has changed since. In the test, a download that is cut after every third part ta
 
 **Later.** The proofs now come in parts, which resume like rows. For a mass repair I computed two codings, and built neither: a mask of the skipped ranks takes about 115 kB at the worst moment, and ranks among the departed
 peers about 40 kB, for 50 to 100 ms of the guard's time for each snapshot. Both leave the view above 600 kB, because it has 582 kB without them.
+
+## Under 600 kB in a mass failure
+
+The same model, with a fifth of the peers silent for 16 s and then removed. Each figure is the largest snapshot, in kB.
+
+| Step | Planned churn | Mass failure |
+|---|---|---|
+| Lists of skipped peers | 582 | 850 |
+| A 16-bit mask of ranks, with one bit for all departing peers | 596 | 621 |
+| Also no onion key of an inactive peer, and no times that only validation reads | 592 | 586 |
+
+The builds between the first two rows differ in more: the small tables grew, and placement now waits in a mass silence. The masks alone add about 0.6 bytes for each repaired shard.
+The departing bit has a price at the authorities, which rescan the masked shards when a peer's status changes. I had expected the omitted times to save 16 kB, and they saved 7.
+Join codes would have added a computed 14 kB, so clients get only a hash of them and of four other tables. Seeds of 5 bytes would save 12 kB more, and were not needed.
+
+The margin is 5 kB at 5 times the planned churn, which about 15 further changes of the authorities use up.
 
 ## A new process
 

@@ -326,7 +326,7 @@ Times are in ms. The limit is 5 links a round trip at 100 ms each, two round tri
 
 1. **Some machines' clients fell behind, and stayed behind.** At peak, 38 of the 245 machines with reads had over a tenth of them refused, and 97% of all refusals. Their median was 14% idle and lost 12% of its CPU time, against 26 and 1% for the others, which had 0.35% refused.
    Nearly all of the refused reads had waited for a connection or the directory, and the load generator's own scheduler ran 58 s late at p99 over the run. The probable cause is that a machine's 1,200 clients each verify every epoch while they have an operation open, so a backlog
-   adds work. That was not profiled. [An earlier run](scale.md#the-second-4000-peer-run) failed alike, and the guess that the compact view had removed this was wrong.
+   adds work. A [later profile](client-cost.md) confirmed half of that. [An earlier run](scale.md#the-second-4000-peer-run) failed alike, and the guess that the compact view had removed this was wrong.
 2. **Handoffs never stopped.** There were 17,752, against about 8,000 for the run's 30 departures and their joins (computed). The directory marked 144 peers as silent and removed 104, of which 47 at most had left. A member's read took 0.9 s at p99, which was not explained.
 3. **The directory slowed** from 2.3 epochs a second to 0.3 after the power loss, and to under 0.1 after the storm. An authority had 3,000 connections. Repairs then stalled: 1,590 of 4,325 shards that lost a member were unrepaired at the end.
 4. **The tunnels were near their limit throughout.** The median one used 81% of a core at peak, and 92% after the storm, although the load had fallen to a third. The link rate stayed at 200 cells a second or below.
