@@ -58,4 +58,4 @@ One run of each command, with a test build on 16 local peers and records of 3 kB
 | `phrase replace` | 15 | 101 |
 | `passphrase`; `reminders on --no-service` | 1.0; 0.4 | 0.7; 0.3 |
 
-The worst is the revocation: a check-in, and then 4 round trips for each release, 16 at a time whatever their size. Eight concurrent `release set` commands set only 0.6 releases a second, because they conflict on the index.
+The worst is the revocation: a check-in, and then 4 round trips for each release, at first 16 at a time whatever their size. With up to 48 small ones, and fewer large ones, it took 139 s, on a less loaded machine. Eight concurrent `release set` commands set only 0.6 releases a second, because they conflict on the index.

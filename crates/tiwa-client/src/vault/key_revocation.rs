@@ -9,19 +9,27 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
 use tiwa_protocol::release::draw_extension_ms;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::{
-    ReleaseReport, ReleaseState, ReleaseTerms, Vault, VaultError, check_in::Pass,
-    check_in_key::KeyState, index::derive_record_index, release::UnfiredContent,
-    release_index::ReleaseIndex, release_plan::MAX_INTERVAL_MS, release_visit::Visit,
+    ReleaseReport, ReleaseState, ReleaseTerms, Vault, VaultError,
+    check_in::Pass,
+    check_in_key::KeyState,
+    index::{CachedRecord, derive_record_index},
+    release::UnfiredContent,
+    release_index::ReleaseIndex,
+    release_plan::MAX_INTERVAL_MS,
+    release_visit::Visit,
     retry::retry_on_conflict,
 };
 use crate::{Policy, client::WriteOptions, stopwatch::Stopwatch};
 
-const MAX_CONCURRENT_REWRITES: usize = 16;
+/// Below the client's limit on concurrent operations.
+const MAX_CONCURRENT_REWRITES: usize = 48;
+/// A larger record counts as several, so that about 3 MiB are in flight.
+const BYTES_PER_REWRITE: usize = 64 << 10;
 /// The longest random extension of a check-in.
 const MAX_EXTENSION_MS: u64 = 600_000;
 
@@ -32,6 +40,12 @@ pub struct Revocation {
     pub had_key: bool,
     /// The revocation is complete if this has no error, [`ReleaseReport::key_error`] included.
     pub check_in: ReleaseReport,
+}
+
+/// A root, or a record that this device has not read, counts as 3.
+fn compute_permit_count(cached: Option<&CachedRecord>) -> u32 {
+    let summary = cached.filter(|record| !record.is_chunked()).and_then(CachedRecord::as_content);
+    summary.map_or(3, |summary| 1 + (summary.size_bytes / BYTES_PER_REWRITE) as u32)
 }
 
 impl Vault {
@@ -80,9 +94,13 @@ impl Vault {
             matches!(visit.state, Some(Ok(_)))
                 && visit.policy.is_some_and(|it| it.count_revocations() < revocation_count)
         });
-        let rewrites = outdated.map(|visit| self.rewrite_release(pass, visit, revocation_count));
-        let rewrites = stream::iter(Vec::from_iter(rewrites));
-        let results: Vec<_> = rewrites.buffer_unordered(MAX_CONCURRENT_REWRITES).collect().await;
+        let permits = &Semaphore::new(MAX_CONCURRENT_REWRITES);
+        let rewrites = outdated.map(|visit| async move {
+            let cached = pass.cache.records.get(&visit.record_index);
+            let _permit = permits.acquire_many(compute_permit_count(cached)).await;
+            Box::pin(self.rewrite_release(pass, visit, revocation_count)).await
+        });
+        let results = join_all(Vec::from_iter(rewrites)).await;
         results.into_iter().fold(result, Result::and)?;
         if revoked_key.is_some() {
             let end_revocation = |index: &mut ReleaseIndex| {
