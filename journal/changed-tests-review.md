@@ -78,3 +78,78 @@ This too is model-reviewed, by a model that wrote none of the changes. A script 
 - **Stored formats:** no change alters what a release stored. Seals are not stored, and check-ins, wallets, ledgers and the release index keep their earlier encodings. Two cases were only read, since no fixture has them: an unfinished handoff, upload or download, and a log of version 4 whose activation defers all newcomers.
 - **A lost edit, found by reading and fixed:** `get --update --exclude` counted the excluded paths as downloaded, so the next save reverted another device's changes to them.
 - **A blocked collection, found by reading and fixed in `742f6aa`:** a seized device has the read key of a locked release. By repeating one read number it could raise the record's [debt](hot-records.md) without limit, and members then refused its recipients too.
+
+## Third review: from `a00e158` to `6e6b542d`
+
+This too is model-reviewed, by a model that wrote none of the changes. It read the diffs, and a script compared the bodies of the Rust tests. It built and ran nothing.
+It did not read the directory's tree and consensus changes, guard failover, or the lab's new measurements.
+
+### Faults found by reading
+
+| Fault | State |
+|---|---|
+| A check-in with a revoked key, between the revocation's write and its second query, was stored with the key's latest time. The owner then repeated it as a postponement of 10 years. The model had that step, but no property that covered it | Fixed in `6408c36b`, with a test and a planted defect |
+| `mv` dropped the offset of revocations when it set a release twice, so a concurrent check-in postponed that by years | Fixed in `1401011a`. No test |
+| `phrase replace` did not report the releases that a thief had cancelled, and erased the evidence | Fixed in `6408c36b`, with a test |
+| `phrase replace` did not move a release whose name a thief had erased from the catalog. It would have fired | Fixed in `6408c36b`. No test |
+
+| No fault found | Why |
+|---|---|
+| The escrow's secrecy | A mask depends on the sharing, the recovered index, the pair and all 5 keys. A helper accepts only keys of holders. A peer's index depends only on the configuration, its group and its key |
+| Statements | A cancellation and 6 finalizations share 5 witnesses. A suspended member neither votes nor serves reads. A replica's seal counts towards no threshold. The model matches these rules, but treats the witnesses' decision as one step |
+| Companions | After a firing, successors and renames get no write access to its chunks, and ledgers hold only masked secrets |
+| Deferred tokens, join codes and delegates | No commit is accepted without an admission. A delegate's key signs only codes and their revocations |
+| Stored formats | The changed tree root, release index version 2 and baseline did not exist in `0c7fafb`. Enums only grew. New fixtures cover the two cases that the second review had only read |
+
+### The four looser tests of the second review
+
+| Test | State |
+|---|---|
+| The first slot beside a slow relay | Restored in `c68adb0f`, for round trips over 850 ms. A relay that takes 800 ms still raises the slot to 825 ms |
+| No handoff after obsolete copies | Restored in `58e3eb58`, with ended penalties instead of a partition |
+| A join beside false claims | Restored in `b78ed871`, with a limit of 10 s |
+| 100 progress lines for 500 MB | Restored in `84607910`, for every command that transfers that much |
+
+### Looser tests
+
+| Test | Commit | Change |
+|---|---|---|
+| `returning-liars` | `b78ed871` | Allowed 3 handoffs instead of 2. Restored in `2ac9193f`, so 3 of 32 seeds [still fail](copy-then-seat.md) |
+| `check_in_fails_for_a_lost_record_in_a_confirmed_shard` | `facfb99a` | Waits 5 s after a failure. The assertions are the same, and a view may be that old. Nothing now tests the answer within those 5 s, which is a refusal |
+| `core_grows_from_13_to_31_relays_…` (new, ignored) | `2c0331f3`, `62200666` | Withdrawn as failing. It returned with records of at most 48 KiB, a fixed rate and 14 s instead of 20. With larger records guards refuse reads |
+| `memory_of_lasting_peers_…` (new, ignored) | `7ef9afba` | Compares rounds 190 and 250 instead of 50 and 90, so it no longer bounds the earlier growth |
+| The escrow's model of durability | `b78ed871` | Tolerated 2 liars. It now needs 7 honest holders, and shows a loss with 1 liar and 2 members that missed the write |
+| Recorded traces | `082706eb` | A user without a labelled flow was an error, and is now omitted. Nothing bounds their number |
+| `connections_that_lose_most_circuits_are_no_demand` | `12f21ec9` | Deleted with its rule. Its successor tests a guard's pause, and not loss |
+
+### Changes that are as strict
+
+| Test | Commit | Why |
+|---|---|---|
+| The two tests of a busy network | `0087447d` | The same 40 cells a second, 6 MiB file and assertions, with 40 small files before it |
+| The release checkers | `81fdbf9f`, `9cdd2809` | They subtract the policy's offset, and skip writes that report a firing. They also check keys and postponements |
+| A fired name refuses an overwrite; a removed release's chunks stay | `81fdbf9f`, `19026fb7`, `59d1099b` | The behaviour changed. The tests assert the new one, and that recipients still collect the fired version |
+| The ceiling's times, the pushes every 2 s, the repair window, the early slot, and round trips of a new name | Several | Exact values of the new rules |
+| `root_is_not_written_again_…`, `overwrite_conflicts_if_…` | `19026fb7` | Only their set-up follows the shorter saves |
+| The round-trip analysis; `handoff_privacy.rs` | `01d658ff`, `e736f3e3` | The observer sees the client's next step, which replaces the told early quorum. The guard also sees overdue circuits and the spread of replies. Its figures are of one run instead of three |
+| The escrow's model of secrecy | `b78ed871` | Replaced for the new design, with 4 defects instead of 2 |
+
+Two tests depend on the machine's speed. The busy-network tests still need a chunk of under 5 s to open the window, and the browser's must see a notice that disappears.
+The last step of `absence.test.js` expects the warning of a release that fires 2 minutes after the first step.
+
+### Weaker promises
+
+| Promise | Change | Stated in |
+|---|---|---|
+| A release fires within 10 minutes if a quorum is reachable | During a stall, a returning quorum waits for the directory once 2 witnesses have finalized or are silent | The promises, the README |
+| Answers are right with 4 liars | 3 lying witnesses, if the directory has removed the others | The promises |
+| Few shards have 5 hostile holders | With 10% of the peers, a stall and cut links, 7% instead of 0.09%, and 55% after 8 hours. Recipients among them can open a release early | Only [the escrow's limits](../docs/escrow.md#limits), not the threat model |
+| A missed write is repaired within 5 minutes | 30 minutes with 8 shares, above 160 storage peers | [Handoffs](../docs/handoff.md) |
+| Nobody can delete a fired version's chunks | Whoever had the phrase before the firing can keep the companion's key, and delete them later. Before, that needed a root from before the release | Nowhere |
+| A seized device postpones a locked release only by repeated check-ins | One check-in, also by a key's holder, now reaches the final deadline. That bound is unchanged | [The reporters' guide](../docs/reporters.md#before-a-trip), in part |
+| Every record has a catalog entry | An interrupted creation can leave a record that `ls` omits | [The catalog](../docs/catalog.md) |
+| A guard withholds at most 5 s of updates | 30 s while the directory is slow | The threat model |
+| Only the guard sees a client's address | A standby does too, whenever the link stalls for about 0.5 s after an operation | [Overload](../docs/overload.md#slow-and-failed-guards) |
+| The user's link and one relay name 19% of shards | 21%, and nearly all with 13 relays. An observer's true positives rose from 14% to 20% | The threat model, the README |
+
+The README no longer lists the slow restart of a peer whose syncs take 2 s. `5aca8e33` addresses its cause, but the journal has no run that confirms the fix.
