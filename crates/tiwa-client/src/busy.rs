@@ -70,6 +70,7 @@ pub(crate) struct BusyState {
     first_refused_at: Option<MonotonicTime>,
     /// The circuits that the guard has admitted, and that have ended.
     ended_count: usize,
+    has_overdue_circuit: bool,
     /// Set by the refusal that ends the operation.
     final_retry_after: Option<Duration>,
 }
@@ -84,10 +85,12 @@ impl BusyState {
     ) {
         let RequestEvent::Busy { retry_after, is_final } = event else {
             self.ended_count += usize::from(*event != RequestEvent::Overdue);
+            self.has_overdue_circuit |= *event == RequestEvent::Overdue;
             return;
         };
-        // Beyond one circuit to each member, the bulk was admitted, and the batch is a retry.
-        let is_new_work = *is_final && self.ended_count <= SHARE_COUNT;
+        // Beyond one circuit to each member, the bulk was admitted, and the batch is a retry. After an
+        // overdue circuit it is a hedge, whose original may still be answered.
+        let is_new_work = *is_final && self.ended_count <= SHARE_COUNT && !self.has_overdue_circuit;
         let timeout =
             if is_new_work { policy.timeout } else { policy.timeout.max(LONG_BUSY_TIMEOUT) };
         let waited = (now + *retry_after).duration_since(*self.first_refused_at.get_or_insert(now));
@@ -128,5 +131,22 @@ impl Vault {
     /// value is the time of the retry. An operation fails with [`crate::ClientError::Busy`] after 60 s.
     pub fn watch_busy_retries(&self) -> watch::Receiver<Option<Instant>> {
         self.get_busy_policy().retry_at.subscribe()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_of_a_hedge_does_not_end_an_admitted_operation() {
+        for (earlier_event, expected) in [(None, true), (Some(RequestEvent::Overdue), false)] {
+            let (mut state, retry_after) = (BusyState::default(), Duration::from_secs(1));
+            let refusal = RequestEvent::Busy { retry_after, is_final: true };
+            for mut event in earlier_event.into_iter().chain([refusal]) {
+                state.apply_policy(&BusyPolicy::default(), &mut event, MonotonicTime::default());
+            }
+            assert_eq!(state.find_retry_after(&[]).is_some(), expected);
+        }
     }
 }
