@@ -152,4 +152,13 @@ The last step of `absence.test.js` expects the warning of a release that fires 2
 | Only the guard sees a client's address | A standby does too, whenever the link stalls for about 0.5 s after an operation | [Overload](../docs/overload.md#slow-and-failed-guards) |
 | The user's link and one relay name 19% of shards | 21%, and nearly all with 13 relays. An observer's true positives rose from 14% to 20% | The threat model, the README |
 
-The README no longer lists the slow restart of a peer whose syncs take 2 s. `5aca8e33` addresses its cause, but the journal has no run that confirms the fix.
+The README no longer lists the slow restart of a peer whose syncs take 2 s. `5aca8e33` addresses its cause. One run shows that such a peer now [sheds seats](copy-then-seat.md), and none has repeated the restart.
+
+### After that review
+
+Two seeded tests failed on the last build. Their author changed them or the product, and nobody else has reviewed that.
+
+| Test | Cause | Change |
+|---|---|---|
+| `three_times_the_capacity_…` | One admitted read ended as busy after 1.9 s, because the guard refused its hedges while 7 originals were open | The product: such a refusal no longer ends an operation |
+| `seized_device_and_phrase_…` | A forged owner key names another record. With 4 shards, the same members hold it one time in 4, and then save it. Failing was a property of the seed | The test: a saved forgery must be of another record, and a new read must show the locked record's version unchanged |

@@ -86,7 +86,13 @@ fn seized_device_and_phrase_only_postpone_a_locked_release_until_its_final_deadl
                 client.write(&keys, None, precondition),
                 client.check_in_at(forged, 0, 0)
             );
-            assert!(overwrite.is_err() && deletion.is_err() && forged_check_in.is_err());
+            assert!(forged_check_in.is_err());
+            // A forged owner key names another record, which members save if they hold its shard too.
+            for saved in [overwrite, deletion].into_iter().flatten() {
+                assert_ne!(saved.proof.commit.proposal.record_id(), keys.record_id());
+            }
+            let later_header = client.read(&keys, ReadHint::HeaderOnly).await.unwrap();
+            assert_eq!(later_header.version, header.version);
         };
         let postpone = async {
             let mut postponed_ms = 0;
