@@ -117,7 +117,7 @@ It did not read the directory's tree and consensus changes, guard failover, or t
 | `returning-liars` | `b78ed871` | Allowed 3 handoffs instead of 2. Restored in `2ac9193f`, so 3 of 32 seeds [still fail](copy-then-seat.md) |
 | `check_in_fails_for_a_lost_record_in_a_confirmed_shard` | `facfb99a` | Waits 5 s after a failure. The assertions are the same, and a view may be that old. Nothing now tests the answer within those 5 s, which is a refusal |
 | `core_grows_from_13_to_31_relays_…` (new, ignored) | `2c0331f3`, `62200666` | Withdrawn as failing. It returned with records of at most 48 KiB, a fixed rate and 14 s instead of 20. With larger records guards refuse reads |
-| `memory_of_lasting_peers_…` (new, ignored) | `7ef9afba` | Compares rounds 190 and 250 instead of 50 and 90, so it no longer bounds the earlier growth |
+| `memory_of_lasting_peers_…` (new, ignored) | `7ef9afba` | Compares rounds 190 and 250 instead of 50 and 90, so it no longer bounds the earlier growth. Since restored, and [failing](memory-under-churn.md) |
 | The escrow's model of durability | `b78ed871` | Tolerated 2 liars. It now needs 7 honest holders, and shows a loss with 1 liar and 2 members that missed the write |
 | Recorded traces | `082706eb` | A user without a labelled flow was an error, and is now omitted. Nothing bounds their number |
 | `connections_that_lose_most_circuits_are_no_demand` | `12f21ec9` | Deleted with its rule. Its successor tests a guard's pause, and not loss |

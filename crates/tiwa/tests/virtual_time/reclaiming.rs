@@ -192,13 +192,13 @@ fn resources_stay_flat_while_every_peer_is_replaced_50_times() {
 }
 
 #[test]
-#[ignore = "takes about half an hour"]
+#[ignore = "takes 15 minutes, and fails; see journal/memory-under-churn.md"]
 fn memory_of_lasting_peers_stays_flat_while_400_others_join_and_depart() {
     run_scenario(12, 4, async |cluster| {
         raise_quotas(cluster).await;
         let (_, vault) = cluster.create_owner();
         let mut resident_sizes = Vec::new();
-        for round in 0..260 {
+        for round in 0..100 {
             let visitors = [0, 1, 2, 3].map(|group| cluster.add_peer(GroupId(group), None));
             let is_listed = |&index: &usize| cluster.get_status(index).peer_id.is_some();
             cluster.wait_until("the peers join", || visitors.iter().all(is_listed)).await;
@@ -211,7 +211,7 @@ fn memory_of_lasting_peers_stays_flat_while_400_others_join_and_depart() {
             println!("round {round}: {usage:?}");
             resident_sizes.push(usage.resident_bytes);
         }
-        let [early, late] = [190..200, 250..260].map(|it| resident_sizes[it].iter().sum::<u64>());
+        let [early, late] = [50..60, 90..100].map(|it| resident_sizes[it].iter().sum::<u64>());
         assert!(late <= early * 102 / 100, "the memory grew from {early} to {late}");
     });
 }
