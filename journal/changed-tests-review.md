@@ -160,5 +160,5 @@ Two seeded tests failed on the last build. Their author changed them or the prod
 
 | Test | Cause | Change |
 |---|---|---|
-| `three_times_the_capacity_…` | One admitted read ended as busy after 1.9 s, because the guard refused its hedges while 7 originals were open | The product: such a refusal no longer ends an operation |
+| `three_times_the_capacity_…` | One admitted read ended as busy after 1.9 s, because the guard refused its hedges while 7 originals were open | The product: such a refusal no longer ends an operation. A first version exempted every refusal after one overdue circuit, which kept a large read waiting for 61 s in another test |
 | `seized_device_and_phrase_…` | A forged owner key names another record. With 4 shards, the same members hold it one time in 4, and then save it. Failing was a property of the seed | The test: a saved forgery must be of another record, and a new read must show the locked record's version unchanged |

@@ -1,10 +1,11 @@
 //! What an operation does when its guard, or its record's members, have no capacity for it.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use tiwa_crypto::vss::SHARE_COUNT;
 use tiwa_protocol::{
-    register::{FaultKind, MemberFault, Refusal, RequestEvent},
+    placement::QUORUM,
+    register::{FaultKind, MemberFault, Refusal, RequestEvent, RequestId},
     time::MonotonicTime,
 };
 use tokio::{sync::watch, time::Instant};
@@ -70,7 +71,8 @@ pub(crate) struct BusyState {
     first_refused_at: Option<MonotonicTime>,
     /// The circuits that the guard has admitted, and that have ended.
     ended_count: usize,
-    has_overdue_circuit: bool,
+    /// The circuits that are overdue and still open.
+    overdue_ids: BTreeSet<RequestId>,
     /// Set by the refusal that ends the operation.
     final_retry_after: Option<Duration>,
 }
@@ -80,17 +82,23 @@ impl BusyState {
     pub fn apply_policy(
         &mut self,
         policy: &BusyPolicy,
+        request_id: RequestId,
         event: &mut RequestEvent,
         now: MonotonicTime,
     ) {
         let RequestEvent::Busy { retry_after, is_final } = event else {
-            self.ended_count += usize::from(*event != RequestEvent::Overdue);
-            self.has_overdue_circuit |= *event == RequestEvent::Overdue;
+            if *event == RequestEvent::Overdue {
+                self.overdue_ids.insert(request_id);
+            } else {
+                self.overdue_ids.remove(&request_id);
+                self.ended_count += 1;
+            }
             return;
         };
-        // Beyond one circuit to each member, the bulk was admitted, and the batch is a retry. After an
-        // overdue circuit it is a hedge, whose original may still be answered.
-        let is_new_work = *is_final && self.ended_count <= SHARE_COUNT && !self.has_overdue_circuit;
+        // Beyond one circuit to each member, the bulk was admitted, and the batch is a retry. While a
+        // quorum of circuits is overdue it is their hedge, and they may still be answered.
+        let is_new_work =
+            *is_final && self.ended_count <= SHARE_COUNT && self.overdue_ids.len() < QUORUM;
         let timeout =
             if is_new_work { policy.timeout } else { policy.timeout.max(LONG_BUSY_TIMEOUT) };
         let waited = (now + *retry_after).duration_since(*self.first_refused_at.get_or_insert(now));
@@ -140,11 +148,12 @@ mod tests {
 
     #[test]
     fn refusal_of_a_hedge_does_not_end_an_admitted_operation() {
-        for (earlier_event, expected) in [(None, true), (Some(RequestEvent::Overdue), false)] {
+        for (overdue_count, expected) in [(0, true), (QUORUM - 1, true), (QUORUM, false)] {
             let (mut state, retry_after) = (BusyState::default(), Duration::from_secs(1));
-            let refusal = RequestEvent::Busy { retry_after, is_final: true };
-            for mut event in earlier_event.into_iter().chain([refusal]) {
-                state.apply_policy(&BusyPolicy::default(), &mut event, MonotonicTime::default());
+            let mut events = vec![RequestEvent::Overdue; overdue_count];
+            events.push(RequestEvent::Busy { retry_after, is_final: true });
+            for (request_id, event) in (0..).map(RequestId).zip(&mut events) {
+                state.apply_policy(&BusyPolicy::default(), request_id, event, Default::default());
             }
             assert_eq!(state.find_retry_after(&[]).is_some(), expected);
         }

@@ -129,7 +129,7 @@ impl OperationDriver {
             self.deferral.filter_events(events, operation.configuration().id)
         {
             let now = clock.now();
-            self.busy.apply_policy(&self.client.busy_policy, &mut event, now);
+            self.busy.apply_policy(&self.client.busy_policy, request_id, &mut event, now);
             self.client.notify_observer(OperationStep::Received(request_id, &event));
             if let RequestEvent::Reply(message) = &event
                 && let Ok(reply) = decode::<Reply>(message)
