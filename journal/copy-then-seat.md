@@ -79,8 +79,45 @@ No read was refused, no record lost, and only the departed peer removed. **Repai
 
 A peer whose syncs took 2 s was skipped, got its penalty, and said so in `peer status`. It did not shed seats in 270 s: each erasure has 3 syncs of its own, which the monitor does not count, and 160 of them kept the peer from installing its seats.
 
+The erasures of one iteration now share their syncs (`1bef44b`, in the product as `5aca8e3`). With that, `workloads/limits/slow-disk.json` on 32 peers made its one leaf with syncs of 2 s shed seats after 58 s, and again after 180 s. Read p50 / p99 was 0.84 / 3.0 s, no read was refused, and no peer was removed. That is one run of `7ce8992`, on a host that was short of CPU time.
+
+## Timers and the window of fragments
+
+Two changes address the slower repair:
+
+- **The storage thread's 100 ms timers run in every iteration in which they are due** (`74740f1`). They had competed with requests and messages in a `select!`, and a tokio timer does not fire while its task always has input. On a slow disk an iteration takes about 400 ms (inferred from save latency), so fragment requests waited for several iterations.
+- **A shard's window of fragments is 1 MiB instead of 512 KiB** (`b685b47`).
+
+They were measured only together. *Before* is `7ce8992` and *after* is `cb9c9a6`, which also has many unrelated changes.
+
+```sh
+cargo build --release --locked -p tiwa-lab
+cc -O2 -shared -fPIC -o slow_disk.so crates/tiwa-storage/examples/slow_disk.c
+scripts/isolate env LD_PRELOAD=$PWD/slow_disk.so TIWA_DISK_IOPS=200 target/release/tiwa-lab \
+    run workloads/full-shard-repair.json --peers 32 --shards 32 --no-tokens --seed 1 --report report.json
+```
+
+Each cell is one run each of seeds 1, 2 and 3, on 32 AMD EPYC cores of a shared host. An uncapped run, without the two variables, ran at the same time as each capped one. Its stores are in memory, where `scripts/isolate` puts them. Both builds ran one seed before either ran the next. Each shard had 305 records, one peer departed (an authority with seed 3) and one joined. A run repairs 6 to 15 shards, so its p99 is its slowest repair. **Bold figures miss their target:** 30 s for a repair, and 2 s for a seal.
+
+| | 200 operations a second, before | After | Uncapped, before | After |
+|---|---|---|---|---|
+| Shards repaired | 15, 6, 11 | 7, 8, 7 | 11, 12, 12 | 13, 10, 6 |
+| Departure to 9 complete members, p50 (s) | 34.6, 32.0, 35.6 | 28.7, 27.8, 30.3 | 23.7, 24.3, 24.3 | 25.0, 23.0, 24.0 |
+| The same, p99 (s) | **40.7, 42.1, 42.5** | **32.0, 32.8, 35.9** | **30.7, 31.8, 36.9** | **40.0, 31.8,** 29.5 |
+| Seal to activation, p50 (s) | 2.7, 2.1, 2.5 | 2.2, 2.1, 2.0 | 1.0, 1.1, 1.0 | 1.0, 1.0, 1.0 |
+| The same, p99 (s) | **4.2, 3.9, 4.6** | **5.3, 3.3, 4.4** | 1.3, 1.3, 1.2 | 1.2, 1.3, 1.3 |
+| Read p50 (s) | 0.65, 0.66, 0.66 | 0.65, 0.65, 0.65 | 0.57, 0.56, 0.56 | 0.58, 0.57, 0.57 |
+| Read p99 (s) | 1.31, 1.13, 1.41 | 1.22, 1.21, 1.28 | 1.16, 1.10, 1.40 | 1.19, 1.05, 1.33 |
+| Save p50 (s) | 2.13, 2.14, 2.16 | 2.15, 2.17, 2.21 | 1.22, 1.32, 1.32 | 1.24, 1.22, 1.21 |
+| Save p99 (s) | 5.4, 4.6, 7.4 | 4.7, 5.4, 5.7 | 3.5, 3.4, 3.9 | 3.2, 3.2, 3.8 |
+
+In all 12 runs no read or save was refused, every shard was repaired, no record was lost, and the only removal was that of the departure.
+
+- **Repair still misses its 30 s,** in 5 of the 6 later runs. Detection takes 15 s of each repair here, and 7.5 s above 256 storage peers. Subtracting the difference gives 24.5 to 28.4 s on capped disks and 22.0 to 32.5 s on uncapped ones, which was not measured.
+- **On capped disks the slowest repair is 7 to 9 s shorter, and the median 4 to 6 s.** The seed does not fix placement, and the later runs repaired fewer shards with 2 of 3 seeds, which may explain part of it. An earlier measurement of `7ce8992` with seeds 2 and 3 gave p50 / p99 of 41.8 / 46.7 and 33.6 / 37.4 s, so one seed varies by up to 10 s.
+- **Uncapped repair shows no gain.** The cause of its 40 s was not isolated. That earlier measurement gave 22.7 / 27.8 and 25.3 / 31.5 s.
+- **Read p99 on capped disks is within its 3 s.** It is 2% above, 15% above and 4% below the uncapped run of its seed, so one seed misses the goal of 10%.
+
 ## Memory
 
 Five of 16 real peers restarted in turn, 72 times in 21 minutes. Most of the others grew from 16 to 20 MB in the first 5 minutes, and then by about 50 kB a minute. A heap profile after 150 s showed only bounded caches growing: SQLite's pages, and the directory's verified signatures, which reach about 4 MB. A run long enough to show a plateau was not made.
-
-Commit `1bef44b` lets the erasures of one iteration share their syncs. It is not in the product: it has passed only its crates' unit tests.

@@ -56,6 +56,24 @@ Each member names its own witnesses, so members need not agree on them either. A
 
 Witnesses finalize when 7 are left, so with a quorum of 7 one hostile witness blocked them. Two silent witnesses had already ended any cancellation, so the second row costs only this: 2 hostile witnesses, instead of 3, can keep a returning quorum waiting.
 
+## On real peers
+
+`scripts/isolate target/release/tiwa-lab run workloads/stalled-directory.json --peers 64 --report report.json` pauses 5 authorities for 600 s. This is one run of `cb9c9a6`, of 13 minutes, alone on 32 AMD EPYC cores of a shared host, with the stores in memory.
+
+| Measure | Result |
+|---|---|
+| Records lost; violations | **0 of 4,641;** 0 |
+| Departures; removals | 14, of which 3 were authorities; 14 |
+| Reads refused; saves refused | 1,075 of 5,257; 308 of 1,378 |
+| Causes of the refusals of all operations | Unreachable guards 787, the committee 630, a token 30, `Busy` 7 |
+| Read p50; save p50 (s) | 2.5; 4.4, counting each refusal as slowest |
+| Fewest live shares, without replicas | 4 |
+| Departure to 9 complete members, p50 / p99 (s) | 322 / 699, with the stall. All 1,896 repairs completed |
+| Seal to activation, p50 / p99 (s) | 0.7 / 120, over 1,736 handoffs |
+| From the end of the load until the cluster settled (s) | 95 |
+
+So the records survive, but a fifth of the run's reads and saves are refused. `--no-escrow` was not run on this commit: [the manual](../docs/escrow.md#losses) has its earlier runs.
+
 ## What failed
 
 - **The first handoff left every record unconfirmed,** in 6 of 120 seeds in which all 9 members depart. The new members learn of their seats from the first replica's announcement, and one coordinated at once with the replicas that it knew. A second handoff completed the records 3 s later. A coordinator now waits for replicas and restarts with them, and signers delay a proposal that omits one. Then 0 of 200 seeds failed.
