@@ -162,6 +162,10 @@ pub enum DirectoryChange {
     Relay,
     /// It lost its position.
     Leaf,
+    /// A committee skipped it, so it gets no further seat.
+    Penalized,
+    /// It gives up half of its seats, because its disk is overloaded.
+    Shedding,
 }
 
 /// A peer that left silently and permanently.

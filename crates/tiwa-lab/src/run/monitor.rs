@@ -172,7 +172,13 @@ impl Monitor {
                 ([Silent, Active], _) => DirectoryChange::Resumed,
                 (_, Some((old, new))) if old.role != new.role => DirectoryChange::Promoted,
                 (_, Some((old, new))) if !old.is_slow() && new.is_slow() => DirectoryChange::Slow,
-                _ => continue,
+                _ => match [&previous, &self.directory]
+                    .map(|directory| Some(directory.get_penalty(peer_id)?.shed_level))
+                {
+                    [None, Some(0)] => DirectoryChange::Penalized,
+                    [old_level, new_level] if new_level > old_level => DirectoryChange::Shedding,
+                    _ => continue,
+                },
             };
             self.summary.removal_count += usize::from(change == DirectoryChange::Removed);
             self.summary.directory_events.push(DirectoryEvent { at_s, peer_id, change });
