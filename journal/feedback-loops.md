@@ -76,8 +76,8 @@ The last row's gain is the headroom at low rates. The hot record was not the cau
 light load pushes it past 3 s. Thresholds of 62% of the usual ones raised the rate only to 62; 44% raised it to 125. That costs padding at light load, and none at idle or at peak.
 
 **The two runs at 3 times the capacity differ in both the build and the cores.** The load generator and the peers need about 15 cores, so a starved generator is the probable cause of the second, in which guards refused a sixth as
+many operations.
 A later run of `cb9c9a62`, alone on 32 cores, did not collapse: read p50 was 0.68 s, 30.5% were refused, after 0.1 s at the median, and its last 10 s had 0.57 / 1.04 s.
-many operations. A regression was not excluded.
 
 ## What remains
 
